@@ -36,14 +36,17 @@ fn replicas(topology: &[Listing], most: u32) -> impl Iterator<Item = pb::Member>
         most => (all.filter(|replica| replica.is_fit() && !replica.is_stopped()))
             .sample(&mut rand::rng(), most),
     };
-    chosen
-        .into_iter()
-        .map(|Listing { profile, .. }| pb::Member {
+    chosen.into_iter().map(
+        |Listing {
+             profile, is_edge, ..
+         }| pb::Member {
+            is_edge: *is_edge,
             id: profile.member,
             name: profile.name.clone(),
             client_ur_ls: profile.client_urls.clone(),
             ..pb::Member::default()
-        })
+        },
+    )
 }
 
 pub(super) async fn add(

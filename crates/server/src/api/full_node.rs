@@ -65,6 +65,7 @@ fn status(call: &Call, relay: &dyn Relay) -> Result<Answer, Status> {
     call.backend().auth().require_user(&call.caller()?)?;
     let (server, mut status) = (call.server(), relay.status());
     (status.version, status.storage_version) = (API_VERSION.into(), API_VERSION.into());
+    status.errors.extend(maintenance::stop_problem(server));
     let node = status.node.get_or_insert_default();
     node.connections = server.connection_limit.taken() as u64;
     node.watches = server.load.sum(|shard| &shard.watches);

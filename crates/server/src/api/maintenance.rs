@@ -18,6 +18,7 @@ use crate::{
     auth::{NO_READS_WHILE_CUT_OFF, backup_role::may_back_up, stale_read_age},
     call::{Answer, Call, FullCall, Outbound, audit_trail},
     resources::{memory_limit, read_workers::Length},
+    server::Server,
 };
 
 /// Well within the 4 MiB that gRPC clients accept by default.
@@ -62,9 +63,7 @@ pub(super) async fn status(call: &FullCall<'_>) -> Result<Answer, Status> {
                 .limiting_voter
                 .map(|member| small_quota_problem(node, member)),
         )
-        .chain((server.placing.is_stopped()).then(|| {
-            "tidewater: is much worse than the others, and sends its clients elsewhere".into()
-        }))
+        .chain(stop_problem(server))
         .chain(lacks_history)
         .chain(lost_disks);
     let alarms = summary.alarms.iter().map(|alarm| {
@@ -119,6 +118,11 @@ pub(super) async fn status(call: &FullCall<'_>) -> Result<Answer, Status> {
         }),
     };
     Ok(response.into())
+}
+
+pub(super) fn stop_problem(server: &Server) -> Option<String> {
+    let problem = "tidewater: is much worse than the others, and sends its clients elsewhere";
+    server.placing.is_stopped().then(|| problem.into())
 }
 
 fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<Item = String> {

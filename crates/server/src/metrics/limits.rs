@@ -6,39 +6,64 @@ use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
-    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
 };
-use tidewater_wire::operatorpb::LimitUse;
+use tidewater_wire::operatorpb::{Limit, LimitUse, Resource};
+
+use crate::{server::Server, summary::Summary};
 
 /// What the text format could take for its own. Everything outside ASCII is escaped too.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%').add(b'"').add(b'\\');
 
 #[derive(Debug)]
 pub(super) struct Limits {
-    pub uses: Vec<LimitUse>,
+    uses: Vec<LimitUse>,
+    /// An edge cannot count bytes or leases.
+    has_whole_store: bool,
     /// Without names, tenants are numbered from `#1` in the order of their limits, so alerts still fire.
-    pub names_tenants: bool,
+    names_tenants: bool,
 }
 
 impl Collector for Limits {
     #[rustfmt::skip]
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let gauge = |value| ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX));
-        self.family(&mut encoder, "tidewater_limit_max", "What a tenant may use", |max, _| gauge(max))?;
-        self.family(&mut encoder, "tidewater_limit_used", "What a tenant uses", |_, it| gauge(it.used))?;
-        self.family(&mut encoder, "tidewater_limit_hits", "Calls that a limit delayed or refused here", |_, it| ConstCounter::new(it.hits))
+        self.family(&mut encoder, "tidewater_limit_max", "What a tenant may use", MetricType::Gauge, |limit, _| Some(gauge(limit.max)))?;
+        self.family(&mut encoder, "tidewater_limit_used", "What a tenant uses", MetricType::Gauge, |limit, it| self.counts(limit).then(|| gauge(it.used)))?;
+        self.family(&mut encoder, "tidewater_limit_hits", "Calls that a limit delayed or refused here", MetricType::Counter, |_, it| Some(ConstCounter::new(it.hits)))
     }
 }
 
 impl Limits {
+    pub fn of(server: &Server, summary: &Summary, names_tenants: bool) -> Self {
+        let (backend, has_whole_store) = (&*server.backend, server.backend.full_node().is_some());
+        let unused = |limit: &Limit| LimitUse {
+            limit: Some(limit.clone()),
+            ..LimitUse::default()
+        };
+        let uses = match has_whole_store {
+            true => summary.limits.clone(),
+            false => backend.auth().limits().all().iter().map(unused).collect(),
+        };
+        Self {
+            uses: server.tenants.complete(backend, uses),
+            has_whole_store,
+            names_tenants,
+        }
+    }
+
+    fn counts(&self, limit: &Limit) -> bool {
+        self.has_whole_store || matches!(limit.resource(), Resource::Writes | Resource::Watches)
+    }
+
     fn family<M: EncodeMetric>(
         &self,
         encoder: &mut DescriptorEncoder,
         name: &str,
         help: &str,
-        metric: impl Fn(u64, &LimitUse) -> M,
+        kind: MetricType,
+        metric: impl Fn(&Limit, &LimitUse) -> Option<M>,
     ) -> fmt::Result {
-        let kind = metric(0, &LimitUse::default()).metric_type();
         let mut family = encoder.encode_descriptor(name, help, None, kind)?;
         let mut numbers = HashMap::new();
         for (limit, used) in (self.uses.iter()).filter_map(|it| Some((it.limit.as_ref()?, it))) {
@@ -54,7 +79,9 @@ impl Limits {
                 ("tenant", &tenant),
                 ("resource", limit.resource().name()),
             ];
-            metric(limit.max, used).encode(family.encode_family(&labels)?)?;
+            if let Some(metric) = metric(limit, used) {
+                metric.encode(family.encode_family(&labels)?)?;
+            }
         }
         Ok(())
     }

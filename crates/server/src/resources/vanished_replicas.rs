@@ -86,6 +86,7 @@ impl SeenReplicas {
         let bare = |(replica, _): &(Listing, Instant)| Listing {
             profile: replica.profile.clone(),
             is_replica: true,
+            is_edge: replica.is_edge,
             ..Listing::default()
         };
         Saved {

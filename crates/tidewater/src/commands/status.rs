@@ -51,7 +51,7 @@ pub struct StatusArgs {
     /// Show who holds and who waits for this lock or election instead
     #[arg(long, value_name = "NAME")]
     lock: Option<String>,
-    /// Ask only the given endpoints, not the other members and replicas that they list
+    /// Ask only the given endpoints, not the other nodes that they list
     #[arg(long, conflicts_with = "lock")]
     only_endpoints: bool,
     #[command(flatten)]
@@ -66,7 +66,7 @@ struct Survey {
     answers: Vec<Answer>,
     /// For each answer, the node that should have given it, if that is known.
     whose: Vec<Option<pb::Member>>,
-    /// With the replicas.
+    /// With the replicas and edges.
     members: Vec<pb::Member>,
     /// Why some could not be asked.
     gaps: Vec<String>,
@@ -307,6 +307,7 @@ fn is_replica(node: &pb::Member) -> bool {
 
 fn kind_of(node: &pb::Member) -> &'static str {
     match is_replica(node) {
+        true if node.is_edge => "edge",
         true => "replica",
         false => "member",
     }

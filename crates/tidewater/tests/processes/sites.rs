@@ -49,7 +49,7 @@ async fn status_shows_the_leaders_site_and_which_sites_the_cluster_needs() {
     eventually(async || {
         let text = cluster.tidewater(&["status"]).output().unwrap().stdout;
         let text = String::from_utf8(text).unwrap();
-        text.contains("\neast  1 of 2     0         0    the cluster stops\n")
+        text.contains("\neast  1 of 2     0         0      0    the cluster stops\n")
     })
     .await;
 }

@@ -18,6 +18,7 @@ pub struct Site {
     voters: usize,
     voters_up: usize,
     replicas_up: usize,
+    edges_up: usize,
     /// Log entries by which its best node is behind the best of all. `None` if none of its nodes answers.
     pub lag: Option<u64>,
     /// Whether the voters that are up elsewhere are no majority. `None` if the members were not listed.
@@ -44,13 +45,14 @@ impl Sites {
             let answering = nodes.keys().filter(is_here);
             let voters_up = voters.iter().filter(is_here).filter(is_up).count();
             let up_elsewhere = voters.iter().filter(is_up).count() - voters_up;
+            let count = |is_one: fn(&pb::NodeStatus) -> bool| {
+                answering.clone().filter(|id| is_one(nodes[*id].1)).count()
+            };
             let site = Site {
                 voters: voters.iter().filter(is_here).count(),
                 voters_up,
-                replicas_up: answering
-                    .clone()
-                    .filter(|id| nodes[*id].1.is_replica)
-                    .count(),
+                replicas_up: count(|node| node.is_replica && !node.is_edge),
+                edges_up: count(|node| node.is_edge),
                 lag: answering.map(|id| furthest - applied(id)).min(),
                 loss_stops_cluster: (!voters.is_empty())
                     .then_some(up_elsewhere <= voters.len() / 2),
@@ -93,7 +95,14 @@ impl Sites {
     }
 
     pub fn table(&self) -> String {
-        let headings = ["SITE", "VOTERS UP", "REPLICAS", "LAG", "WITHOUT IT"];
+        let headings = [
+            "SITE",
+            "VOTERS UP",
+            "REPLICAS",
+            "EDGES",
+            "LAG",
+            "WITHOUT IT",
+        ];
         let mut rows = vec![headings.map(String::from).to_vec()];
         rows.extend(self.by_name.iter().map(|(name, site)| {
             let voters = format!("{} of {}", site.voters_up, site.voters);
@@ -106,6 +115,7 @@ impl Sites {
                 escape(name.as_bytes()),
                 voters,
                 site.replicas_up.to_string(),
+                site.edges_up.to_string(),
                 site.lag.map_or("-".into(), |lag| lag.to_string()),
                 outcome.into(),
             ]
