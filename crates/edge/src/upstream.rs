@@ -42,7 +42,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(8);
 const PARTING: Duration = Duration::from_secs(1);
 /// An edge looks for a better source about this often.
 const LOOK_AROUND: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(400);
-/// To move, it holds its questions up for this long and twice its source's lag, within the second figure.
+/// To move, it holds its questions up for this long and four of its source's lags, within the second figure.
 const MOVE_STALL: Duration = Duration::from_millis(100);
 const LONGEST_MOVE_STALL: Duration = Duration::from_secs(2);
 /// A source that is so far behind is left even if waiters then lose their places.
@@ -182,8 +182,8 @@ impl<'a> Upstream<'a> {
     async fn find_better(&self, link: &Link, place: usize) -> Source {
         loop {
             sleep(rand::random_range(LOOK_AROUND)).await;
-            let lag = self.shared.vitals.prospects.lock().lag(place, uptime());
-            let patience = (MOVE_STALL + 2 * lag).min(LONGEST_MOVE_STALL);
+            let (lag, worst) = self.shared.vitals.prospects.lock().lags(place, uptime());
+            let patience = (MOVE_STALL + 4 * worst).min(LONGEST_MOVE_STALL);
             let must_leave = lag >= INTOLERABLE_LAG;
             let oldest = self.shared.outbox.lock().questions.oldest_effect();
             if (must_leave || oldest.is_none_or(|since| uptime() < since + patience))
@@ -195,7 +195,6 @@ impl<'a> Upstream<'a> {
                 }
                 link.is_parting.set(false);
                 self.shared.has_output.notify_one();
-                sleep(10 * patience).await;
             }
         }
     }

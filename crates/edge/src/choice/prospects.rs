@@ -85,15 +85,16 @@ impl Prospects {
         self.known[place].prospect = Prospect::default();
     }
 
-    pub fn lag(&self, place: usize, now: Duration) -> Duration {
+    /// A source's lag now, and its worst of late.
+    pub fn lags(&self, place: usize, now: Duration) -> (Duration, Duration) {
         let known = &self.known[place];
-        (known.lag).max(now.saturating_sub(known.heard_at + 2 * self.heartbeat))
+        let lag = (known.lag).max(now.saturating_sub(known.heard_at + 2 * self.heartbeat));
+        (lag, lag.max(known.worst))
     }
 
     /// For an edge without a source. `chance`, from 0 to 1, spreads those that choose together.
     pub fn cost_of_joining(&self, place: usize, chance: f64, now: Duration) -> f64 {
-        let lag = self.lag(place, now).max(self.known[place].worst);
-        self.cost(place, 1, lag) + chance
+        self.cost(place, 1, self.lags(place, now).1) + chance
     }
 
     /// Where an edge that is fed from `present` should now go, if anywhere. Ask a few times a second.
@@ -118,7 +119,7 @@ impl Prospects {
 
     /// What a move would save, beyond half an edge.
     pub fn gain(&self, present: usize, other: usize, now: Duration) -> f64 {
-        let staying = self.cost(present, 0, self.lag(present, now));
+        let staying = self.cost(present, 0, self.lags(present, now).0);
         staying - self.cost_of_joining(other, 0.0, now) - 0.5 / self.share()
     }
 

@@ -68,13 +68,8 @@ pub(crate) fn render(server: &Server, summary: &Summary, names_tenants: bool) ->
     }
     readings.of_front_end(server);
     readings.of_scheduling(server);
-    let uses = server
-        .tenants
-        .complete(&*server.backend, summary.limits.clone());
-    readings.0.register_collector(Box::new(limits::Limits {
-        uses,
-        names_tenants,
-    }));
+    let limits = limits::Limits::of(server, summary, names_tenants);
+    readings.0.register_collector(Box::new(limits));
     readings.of_process(server.metrics.started);
     let mut text = String::new();
     for registry in [&server.metrics.registry, &readings.0] {
@@ -94,6 +89,7 @@ impl Readings {
         self.flag("tidewater_serving", "Whether this node is current and answers clients", health.serving);
         self.flag("tidewater_cut_off", "Whether this node has lost its leader, and answers only serializable reads", health.cut_off);
         self.gauge("tidewater_revision", "The latest revision applied here", server.backend.revision().0 as u64);
+        self.millis("tidewater_apply_lag_seconds", "How long committed changes wait to be applied, at the source and then here", server.backend.delays().apply.as_millis() as u64);
         self.gauge("tidewater_edge_keys", "Keys that this edge holds", status.node.as_ref().map_or(0, |it| it.keys));
         self.gauge("tidewater_edge_bytes", "Bytes of the keys that this edge holds", status.db_size as u64);
         self.gauge("tidewater_edge_limit_bytes", "Most bytes of keys that this edge keeps", status.db_size_quota as u64);
