@@ -10,7 +10,7 @@ use tidewater_server::backend::{Following, Pending, Read};
 use tidewater_state::{Body, Caller, coverage::Level};
 use tidewater_wire::{
     KeyRange, Method, Revision, Status, errors,
-    pb::{self, request_op::Request},
+    pb::{self, range_request::SortTarget, request_op::Request},
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -29,6 +29,7 @@ pub fn read_elsewhere<'a>(
     let is_plain = match read {
         Read::Range(range) => add_range(range, &mut ranges),
         Read::Txn(txn) => add_ranges_of(txn, &mut ranges),
+        Read::Lapsed(_) => false,
     };
     let is_held = |ranges: &[(KeyRange, bool)]| {
         let coverage = shared.mirror.coverage();
@@ -68,7 +69,7 @@ pub fn read_elsewhere<'a>(
             return Ok(None);
         }
         let (method, request) = match read {
-            Read::Range(range) => (Method::Range, range.encode_to_vec()),
+            Read::Range(range) | Read::Lapsed(range) => (Method::Range, range.encode_to_vec()),
             Read::Txn(txn) => (Method::Txn, txn.encode_to_vec()),
         };
         let request = Bytes::from(request);
@@ -91,15 +92,16 @@ pub fn read_elsewhere<'a>(
     }))
 }
 
-/// Adds its range, and whether it reads all of that. False if only a full node can answer it: that has
-/// old revisions, and checks that a waiter for a lock has not lost its place.
+/// Adds its range, and whether it looks at all of that, as a waiter for a lock does. False if only a full
+/// node can answer it, which has old revisions.
 fn add_range(range: &pb::RangeRequest, ranges: &mut Vec<(KeyRange, bool)>) -> bool {
-    let is_whole = range.range_end.is_empty() || (range.limit <= 0 && !range.count_only);
+    let is_paged = range.limit > 0 && range.sort_target() == SortTarget::Key;
+    let is_whole = range.range_end.is_empty() || !(is_paged || range.count_only);
     ranges.push((
         KeyRange::new(range.key.clone(), range.range_end.clone()),
         is_whole,
     ));
-    range.revision <= 0 && range.max_create_revision == 0 && range.max_mod_revision == 0
+    range.revision <= 0
 }
 
 fn add_ranges_of(txn: &pb::TxnRequest, ranges: &mut Vec<(KeyRange, bool)>) -> bool {

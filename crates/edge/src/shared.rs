@@ -46,6 +46,8 @@ pub struct Shared {
     pub vitals: Vitals,
     /// A permit for each KiB of the long replies that are being passed on.
     pub reply_room: Arc<Semaphore>,
+    /// Every read and watch takes it, so the link's messages do not.
+    wants: Mutex<Wants<oneshot::Sender<()>>>,
     pub outbox: Mutex<Outbox>,
     pub has_output: Notify,
 }
@@ -53,7 +55,6 @@ pub struct Shared {
 /// What is on its way to the source, or waits for its answer.
 pub struct Outbox {
     pub questions: Questions<Waiter>,
-    pub wants: Wants<oneshot::Sender<()>>,
     /// All but its questions.
     pub next: proto::Up,
 }
@@ -84,9 +85,9 @@ impl Shared {
             round_trip: AtomicU64::default(),
             vitals: Vitals::new(id, &config),
             reply_room: Arc::new(Semaphore::new(Self::longest_reply_within(&config) >> 10)),
+            wants: Mutex::new(Wants::new(WantsTuning::within(2 * quarter))),
             outbox: Mutex::new(Outbox {
                 questions: Questions::default(),
-                wants: Wants::new(WantsTuning::within(2 * quarter)),
                 next: proto::Up::default(),
             }),
             has_output: Notify::new(),
@@ -122,11 +123,10 @@ impl Shared {
         &self,
         change: impl FnOnce(&mut Wants<oneshot::Sender<()>>, Duration) -> T,
     ) -> T {
-        let (now, mut outbox) = (uptime(), self.outbox.lock());
-        let changed = change(&mut outbox.wants, now);
-        for ask in outbox.wants.take_asks() {
-            outbox.questions.ask(ask, now, Waiter::Wants);
-            self.has_output.notify_one();
+        let (now, mut wants) = (uptime(), self.wants.lock());
+        let changed = change(&mut wants, now);
+        for ask in wants.take_asks() {
+            self.send(|outbox| outbox.questions.ask(ask, now, Waiter::Wants));
         }
         changed
     }

@@ -11,7 +11,7 @@ use std::{
 
 use prost::Message;
 use tidewater_feed::{
-    Asked,
+    Asked, Pace,
     proto::{self, answer::Outcome, question::Ask},
 };
 use tidewater_host::uptime;
@@ -231,7 +231,7 @@ impl<'a> Upstream<'a> {
         };
         writer.write(&first).await?;
         link.has_clocks.notified().await;
-        let mut written_at = uptime();
+        let (mut written_at, mut pace) = (uptime(), Pace::default());
         loop {
             let (theirs, ours) = link.clocks.get().expect("the source has spoken");
             let up = {
@@ -244,9 +244,14 @@ impl<'a> Upstream<'a> {
                     ..std::mem::take(&mut outbox.next)
                 }
             };
-            if up.encoded_len() > 0 || uptime() >= written_at + BEAT {
-                writer.write(&up).await?;
+            if up != proto::Up::default() || uptime() >= written_at + BEAT {
+                let is_full = writer.write(&up).await? >= MESSAGE_BYTES;
                 written_at = uptime();
+                let gap = Duration::from_micros(shared.standing.lock().gap);
+                let rest = pace.rest_after(written_at, gap);
+                if !(rest.is_zero() || is_full) {
+                    sleep(rest).await;
+                }
             } else {
                 let _ = timeout(BEAT, shared.has_output.notified()).await;
             }

@@ -54,7 +54,7 @@ impl proto::Cover {
         Self {
             range: Some(range.into()),
             level: proto::Level::from(level).into(),
-            records: Vec::new(),
+            records: Default::default(),
         }
     }
 }

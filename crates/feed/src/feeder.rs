@@ -6,7 +6,7 @@
 //! A range's keys are sent in pieces. Each piece is as of the revision that the feed has reached, and
 //! its changes follow from then on. So no snapshot is kept, and a large range delays nothing for long.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use prost::Message;
@@ -18,7 +18,8 @@ use tidewater_storage::{History, Long, Query};
 use tidewater_wire::{Code, KeyRange, Revision, Status, planted::Bug};
 
 use crate::{
-    changes,
+    Walks,
+    changes::Encoder,
     convert::range_of,
     proto::{self, Answer, answer::Outcome},
 };
@@ -56,6 +57,7 @@ impl Tuning {
 
 pub struct Feeder {
     tuning: Tuning,
+    walks: Arc<Walks>,
     /// `None` until an edge that has no state has been sent one.
     sent: Option<Revision>,
     coverage: Coverage,
@@ -119,13 +121,14 @@ impl Step {
 
 impl Feeder {
     /// Make the first look only after the node has confirmed a read, so that it is not behind the edge.
-    pub fn new(tuning: Tuning, hello: &proto::Hello) -> Self {
+    pub fn new(tuning: Tuning, walks: Arc<Walks>, hello: &proto::Hello) -> Self {
         let mut coverage = Coverage::default();
         for cover in &hello.covers {
             coverage.set(&range_of(&cover.range), cover.level().into(), Revision(0));
         }
         Self {
             tuning,
+            walks,
             sent: (hello.revision > 0).then_some(Revision(hello.revision)),
             coverage,
             rules: None,
@@ -158,7 +161,8 @@ impl Feeder {
             false => revision,
         };
         (self.waiting).extend(self.fresh.drain(..).map(|answer| (follows, answer)));
-        let needs_keys = !self.orders.is_empty() || self.fills.iter().any(|it| it.is_due(now));
+        let needs_keys = self.orders.iter().any(|(_, order)| order.needs_keys())
+            || self.fills.iter().any(|it| it.is_due(now));
         Look {
             now,
             revision,
@@ -191,13 +195,11 @@ impl Feeder {
         }
 
         let (mut answers, mut cold) = (Vec::new(), Vec::new());
-        if let Some(state) = &look.snapshot {
-            for (id, order) in std::mem::take(&mut self.orders) {
-                self.obey(id, order, state, &mut update, &mut answers);
-            }
-            if sent == look.revision {
-                cold = self.send_keys(state, look.now, &mut update, &mut answers);
-            }
+        for (id, order) in std::mem::take(&mut self.orders) {
+            self.obey(id, order, look.snapshot.as_ref(), &mut update, &mut answers);
+        }
+        if let Some(state) = look.snapshot.as_ref().filter(|_| sent == look.revision) {
+            cold = self.send_keys(state, look.now, &mut update, &mut answers);
         }
         let mut bytes = 0;
         while bytes < self.tuning.step_bytes
@@ -266,12 +268,19 @@ impl Feeder {
         let Some(hull) = self.coverage.hull() else {
             return Some(through.max(sent));
         };
-        while sent < through && out.len() < self.tuning.step_bytes {
+        let most = self.tuning.step_bytes;
+        loop {
+            let stop;
+            (sent, stop) = (self.walks).follow(&self.coverage, (sent, through), most, out);
+            if sent >= through || out.len() >= most {
+                return Some(sent);
+            }
             let before = out.len();
             let copy = |changes: &[&Change], reached: Revision| {
-                self.copy_slice(changes, reached.min(through), out)
+                self.copy_slice(changes, reached.min(stop), out)
             };
             if let Some(reached) = history.feed(sent, SLICE, copy).flatten() {
+                (self.walks).share(&self.coverage, (sent, reached), &out[before..]);
                 sent = reached;
                 continue;
             }
@@ -291,11 +300,11 @@ impl Feeder {
                 memory_bytes: self.tuning.longest_revision_bytes,
             };
             let page = history.read_until(&query, long).ok()?;
-            let is_whole = page.changes.iter().all(|change| self.copy(change, out));
+            let mut encoder = Encoder::new(out);
+            let is_whole = page.changes.iter().all(|it| self.copy(it, &mut encoder));
             // One page in a step, so that the edge hears from its source meanwhile.
             return (is_whole && page.through > sent).then_some(page.through);
         }
-        Some(sent)
     }
 
     /// Copies whole revisions up to `through`, until the step is full. Returns the revision reached, or
@@ -308,12 +317,13 @@ impl Feeder {
     ) -> Option<Revision> {
         let revision = |change: &Change| change.record.mod_revision();
         let revisions = changes.chunk_by(|a, b| revision(a) == revision(b));
+        let mut encoder = Encoder::new(out);
         for changes in revisions.take_while(|it| revision(it[0]) <= through) {
-            let most = out.len() + self.tuning.longest_revision_bytes;
-            if !(changes.iter()).all(|change| self.copy(change, out) && out.len() <= most) {
+            let most = encoder.bytes() + self.tuning.longest_revision_bytes;
+            if !(changes.iter()).all(|it| self.copy(it, &mut encoder) && encoder.bytes() <= most) {
                 return None;
             }
-            if out.len() >= self.tuning.step_bytes {
+            if encoder.bytes() >= self.tuning.step_bytes {
                 return Some(revision(changes[0]));
             }
         }
@@ -321,7 +331,7 @@ impl Feeder {
     }
 
     /// False if it needs a value that is not loaded.
-    fn copy(&self, change: &Change, out: &mut Vec<u8>) -> bool {
+    fn copy<'a>(&self, change: &'a Change, encoder: &mut Encoder<'a>) -> bool {
         let prev = match self.coverage.level_of(change.record.key()) {
             Level::Nothing => return true,
             Level::Changes => change.prev.as_ref(),
@@ -329,7 +339,7 @@ impl Feeder {
         };
         let is_loaded = !prev.is_some_and(Record::is_cold);
         if is_loaded {
-            changes::encode(&change.record, prev, out);
+            encoder.push(&change.record, prev);
         }
         is_loaded
     }
@@ -338,14 +348,15 @@ impl Feeder {
         &mut self,
         id: u64,
         order: Order,
-        state: &State,
+        state: Option<&State>,
         update: &mut proto::Update,
         answers: &mut Vec<Answer>,
     ) {
         let outcome = match order {
             Order::Raise(raise) => {
                 let range = range_of(&raise.range).detached();
-                if (raise.most_bytes).is_some_and(|most| estimate(state, &range) > most) {
+                let limited = raise.most_bytes.zip(state);
+                if limited.is_some_and(|(most, state)| estimate(state, &range) > most) {
                     Err(TOO_LARGE)
                 } else if raise.level() == proto::Level::Keys {
                     // Ahead of any long one, so that a short range takes one round trip.
@@ -440,8 +451,11 @@ impl Feeder {
             let piece =
                 (cut.clone()).map_or(part.clone(), |cut| between(bounds(&part).0, Some(cut)));
             self.coverage.set(&piece, Level::Keys, Revision(0));
+            let mut encoded = Vec::new();
+            let mut encoder = Encoder::new(&mut encoded);
+            records.iter().for_each(|it| encoder.push(it, None));
             update.covers.push(proto::Cover {
-                records: Vec::from_iter(records.into_iter().map(|it| it.clone().into_wire())),
+                records: encoded.into(),
                 ..proto::Cover::new(&piece, Level::Keys)
             });
             if let Some(cut) = cut {
@@ -450,6 +464,12 @@ impl Feeder {
             }
         }
         true
+    }
+}
+
+impl Order {
+    fn needs_keys(&self) -> bool {
+        matches!(self, Self::Raise(it) if it.level() == proto::Level::Keys || it.most_bytes.is_some())
     }
 }
 

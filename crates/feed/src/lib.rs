@@ -6,6 +6,9 @@
 //! | End | Part | Job |
 //! |---|---|---|
 //! | Source | [`Feeder`] | Turns the node's state and history into one edge's updates |
+//! | Source | [`Walks`] | Shares that work among the edges that follow the same ranges |
+//! | Source | [`Gathering`] | Joins an edge's proposals |
+//! | Both | [`Pace`] | Spaces a busy link's messages |
 //! | Edge | [`Mirror`] | Applies them to a partial state and history |
 //! | Edge | [`Wants`] | Decides which ranges to ask for, merge and let go |
 //! | Edge | [`Questions`] | Keeps what is unanswered, and knows what a broken link does to each |
@@ -15,13 +18,19 @@
 pub mod changes;
 mod convert;
 mod feeder;
+mod gathering;
 mod mirror;
+mod pace;
 mod questions;
+mod walks;
 mod wants;
 
 pub use feeder::{Feeder, Look, Step, Tuning as FeederTuning};
+pub use gathering::{Gathering, Part};
 pub use mirror::Mirror;
+pub use pace::Pace;
 pub use questions::{Asked, Questions};
+pub use walks::Walks;
 pub use wants::{Reading, Tuning as WantsTuning, Wants};
 
 #[allow(clippy::large_enum_variant, reason = "the schema fixes the shapes")]

@@ -7,13 +7,16 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use prost::Message;
 use tidewater_state::{
-    Auth, QuietSpanList, QuietSpans, Record, State,
+    Auth, Change, QuietSpanList, QuietSpans, State,
     coverage::{Coverage, Level},
 };
 use tidewater_storage::History;
 use tidewater_wire::{KeyRange, Revision, planted::Bug};
 
 use crate::{Malformed, changes, convert::range_of, feeder::RECORD_OVERHEAD_BYTES, proto};
+
+/// Changes that are applied under one hold of the state's lock, unless a revision has more.
+const SLICE: usize = 64;
 
 /// One thread applies updates, and any may read.
 pub struct Mirror {
@@ -70,7 +73,7 @@ impl Mirror {
     /// Changes nothing if it fails.
     pub fn apply(&self, update: proto::Update) -> Result<(), Malformed> {
         let (head, revision) = (self.history.head(), Revision(update.revision));
-        let mut changes = changes::decode(&update.changes)?;
+        let changes = changes::decode(&update.changes)?;
         let revisions = changes.iter().map(|it| it.record.mod_revision());
         let is_ordered = revisions.clone().is_sorted()
             && revisions.clone().all(|it| head < it && it <= revision)
@@ -85,36 +88,30 @@ impl Mirror {
             .map_err(|_| Malformed("its quiet spans are unreadable"))?
             .map(|list| QuietSpans::load(&list.spans));
         let covers = update.covers.iter().map(|cover| {
-            let records = cover.records.iter().map(|wire| Record::from_wire(wire));
-            let records = (records.collect::<Result<Vec<_>, _>>())
-                .map_err(|_| Malformed("a record is unreadable"))?;
+            let records = changes::decode(&cover.records)?;
             Ok((range_of(&cover.range), Level::from(cover.level()), records))
         });
         let covers = covers.collect::<Result<Vec<_>, _>>()?;
 
         let (mut coverage, mut forgotten) = (Coverage::clone(&self.coverage()), Vec::new());
+        if rules.is_some() || spans.is_some() {
+            let mut state = self.state.write();
+            if let Some(rules) = rules {
+                self.auth.store(Arc::new(rules.auth().clone()));
+                state.take_rules(rules);
+            }
+            if let Some(spans) = spans {
+                state.take_quiet_spans(spans);
+            }
+        }
+        self.take_changes(changes, &coverage);
         let mut state = self.state.write();
-        if let Some(rules) = rules {
-            self.auth.store(Arc::new(rules.auth().clone()));
-            state.take_rules(rules);
-        }
-        if let Some(spans) = spans {
-            state.take_quiet_spans(spans);
-        }
         if update.is_reset {
             forgotten.push(state.forget_keys(&KeyRange::From(Bytes::new())));
             for (range, _) in coverage.covered() {
                 coverage.set(&range, Level::Changes, revision);
             }
             self.history.jump(revision);
-        }
-        for change in &mut changes {
-            if coverage.level_of(change.record.key()) == Level::Keys {
-                *change = state.take_record(change.record.clone());
-            }
-        }
-        if !changes.is_empty() {
-            self.history.append(changes);
         }
         self.history.pass_to(revision);
         state.take_position(revision, Revision(update.compacted), update.lease_clock_ms);
@@ -129,7 +126,7 @@ impl Mirror {
                 forgotten.push(state.forget_keys(&range));
                 records
                     .into_iter()
-                    .for_each(|it| drop(state.take_record(it)));
+                    .for_each(|it| drop(state.take_record(it.record)));
                 coverage.set(&range, level, since);
             }
             state.take_coverage(coverage.clone());
@@ -137,5 +134,28 @@ impl Mirror {
         }
         drop(state);
         Ok(())
+    }
+
+    /// Readers get the state between slices, at the revision that each ends with.
+    fn take_changes(&self, changes: Vec<Change>, coverage: &Coverage) {
+        let revision = |change: &Change| change.record.mod_revision();
+        let mut changes = changes.into_iter();
+        while let rest @ [_, ..] = changes.as_slice() {
+            let last = revision(&rest[rest.len().min(SLICE) - 1]);
+            let count = rest.partition_point(|it| revision(it) <= last);
+            let mut slice = Vec::from_iter(changes.by_ref().take(count));
+            let is_held =
+                |change: &&mut Change| coverage.level_of(change.record.key()) == Level::Keys;
+            let held = Vec::from_iter(slice.iter_mut().filter(is_held));
+            // Their searches miss the cache together, and while readers still may read.
+            let keys = Vec::from_iter(held.iter().take(2 * SLICE).map(|it| it.record.key()));
+            self.state.read().look_ahead_to_keys(&keys);
+            let mut state = self.state.write();
+            for change in held {
+                change.prev = state.take_record(change.record.clone()).prev;
+            }
+            self.history.append(slice);
+            state.take_position(last, Revision(0), 0);
+        }
     }
 }

@@ -329,15 +329,26 @@ impl<W> Wants<W> {
             (self.children, self.children_cleared_at) = (BTreeMap::new(), now);
         }
         let linger = self.tuning.linger * u32::from(self.wants.len() <= self.tuning.most_ranges);
+        // Keys spare the link each change's replaced record, and a fleet that restarts reads them all again.
+        let is_roomy = self.held_bytes <= self.tuning.key_bytes / 2;
         self.wants.retain(|_, want| {
             let (before, is_watched) = (want.level(), want.watches > 0);
-            for (part, is_kept) in [(&mut want.keys, false), (&mut want.changes, is_watched)] {
+            let watched_at = if is_watched {
+                now
+            } else {
+                want.changes.used_at
+            };
+            let keys_used_at = want.keys.used_at.max(watched_at * u32::from(is_roomy));
+            for (part, used_at) in [
+                (&mut want.keys, keys_used_at),
+                (&mut want.changes, watched_at),
+            ] {
                 let ends_at = match part.stage {
-                    Stage::Covered if !is_kept => part.used_at + linger,
+                    Stage::Covered => used_at + linger,
                     Stage::Barred { until } => until,
                     _ => continue,
                 };
-                if now >= ends_at {
+                if now > ends_at {
                     part.stage = Stage::Unwanted;
                 }
             }

@@ -1,8 +1,8 @@
 //! Which ranges an edge has, and how much of each.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use imbl::OrdMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
 use tidewater_wire::{KeyRange, Revision};
 
 /// Each level includes those before it.
@@ -24,15 +24,22 @@ struct Cover {
 
 /// A [`Level`] for every key. A clone is a snapshot, and cheap.
 ///
-/// Each entry holds from its key up to the next entry's, and differs from the one before.
-#[derive(Clone, Debug, Default)]
-pub struct Coverage(OrdMap<Bytes, Cover>);
+/// Each entry holds from its key up to the next entry's, and differs from the one before. They lie side
+/// by side, since every change of the store is looked up in them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(Arc<Vec<(Bytes, Cover)>>);
 
 impl Coverage {
+    /// The number of keys at which it changes.
+    pub fn bound_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
+    #[inline]
     pub fn level_of(&self, key: &[u8]) -> Level {
         self.cover_of(key).level
     }
@@ -57,7 +64,7 @@ impl Coverage {
         if range.is_empty() {
             return parts;
         }
-        for (next, cover) in self.within(start.clone(), end.clone()) {
+        for (next, cover) in self.within(&start, end.as_deref()) {
             if cover.level != level {
                 let from = std::mem::replace(&mut start, next.clone());
                 parts.push((KeyRange::Between(from, next.clone()), level));
@@ -77,7 +84,7 @@ impl Coverage {
 
     /// The least range that holds all that is covered.
     pub fn hull(&self) -> Option<KeyRange> {
-        let ((start, _), (end, last)) = self.0.get_min().zip(self.0.get_max())?;
+        let ((start, _), (end, last)) = self.0.first().zip(self.0.last())?;
         let end = (last.level == Level::Nothing).then(|| end.clone());
         Some(between(start.clone(), end))
     }
@@ -88,28 +95,23 @@ impl Coverage {
             return;
         }
         let (start, end) = bounds(&range.detached());
-        for key in [Some(&start), end.as_ref()].into_iter().flatten() {
-            self.0.insert(key.clone(), self.cover_of(key));
-        }
-        let before = self.0.range(..start.clone()).next_back();
-        let mut previous = before.map_or_else(Cover::default, |(_, cover)| *cover);
-        let span = (Included(start), end.clone().map_or(Unbounded, Included));
-        let entries = Vec::from_iter(self.0.range(span).map(|(key, it)| (key.clone(), *it)));
-        for (key, old) in entries {
+        let first = self.0.partition_point(|(key, _)| *key < start);
+        let last = end.as_ref().map_or(self.0.len(), |end| self.after(end));
+        let changed = |old: Cover| {
             let since = match (level, old.level) {
                 (Level::Nothing, _) => Revision(0),
                 (_, Level::Nothing) => revision,
                 _ => old.since,
             };
-            let new = match Some(&key) == end.as_ref() {
-                true => old,
-                false => Cover { level, since },
-            };
-            match std::mem::replace(&mut previous, new) == new {
-                true => self.0.remove(&key),
-                false => self.0.insert(key, new),
-            };
-        }
+            Cover { level, since }
+        };
+        let inside = self.within(&start, end.as_deref()).iter();
+        let mut entries = vec![(start.clone(), changed(self.cover_of(&start)))];
+        entries.extend(inside.map(|(key, old)| (key.clone(), changed(*old))));
+        entries.extend(end.map(|end| (end.clone(), self.cover_of(&end))));
+        let mut previous = self.cover_before(first);
+        entries.retain(|(_, cover)| std::mem::replace(&mut previous, *cover) != *cover);
+        Arc::make_mut(&mut self.0).splice(first..last, entries);
     }
 
     /// Raises what is below `level` in `range`, and leaves the rest.
@@ -119,24 +121,36 @@ impl Coverage {
         }
     }
 
+    /// The place of the first entry after `key`.
+    #[inline]
+    fn after(&self, key: &[u8]) -> usize {
+        self.0.partition_point(|(bound, _)| bound[..] <= *key)
+    }
+
+    #[inline]
+    fn cover_before(&self, place: usize) -> Cover {
+        (place.checked_sub(1)).map_or_else(Cover::default, |place| self.0[place].1)
+    }
+
+    #[inline]
     fn cover_of(&self, key: &[u8]) -> Cover {
-        (self.0.get_prev(key)).map_or_else(Cover::default, |(_, cover)| *cover)
+        self.cover_before(self.after(key))
     }
 
     fn covers(&self, range: &KeyRange) -> impl Iterator<Item = Cover> {
         let later = match range {
-            KeyRange::Between(start, end) if start < end => Some((start, Some(end.clone()))),
-            KeyRange::From(start) => Some((start, None)),
-            _ => None,
+            KeyRange::Key(_) => &[],
+            KeyRange::Between(start, end) => self.within(start, Some(end)),
+            KeyRange::From(start) => self.within(start, None),
         };
-        let later = (later.into_iter()).flat_map(|(start, end)| self.within(start.clone(), end));
         let first = (!range.is_empty()).then(|| self.cover_of(range.start()));
-        first.into_iter().chain(later.map(|(_, cover)| *cover))
+        first.into_iter().chain(later.iter().map(|(_, it)| *it))
     }
 
     /// The entries after `start` and before `end`.
-    fn within(&self, start: Bytes, end: Option<Bytes>) -> impl Iterator<Item = (&Bytes, &Cover)> {
-        (self.0).range((Excluded(start), end.map_or(Unbounded, Excluded)))
+    fn within(&self, start: &[u8], end: Option<&[u8]>) -> &[(Bytes, Cover)] {
+        let later = &self.0[self.after(start)..];
+        &later[..later.partition_point(|(key, _)| end.is_none_or(|end| key[..] < *end))]
     }
 }
 

@@ -39,6 +39,8 @@ pub enum Bug {
     LateRules,
     /// An edge sends a write again after its link has broken.
     RepeatedWrite,
+    /// An edge's source sends it changes that were picked for other ranges.
+    AnothersWalk,
 }
 
 impl Bug {

@@ -5,7 +5,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use bytes::Bytes;
 use prost::Message;
 use tidewater_feed::{
-    changes,
+    Gathering, changes,
     proto::{self, Answer, answer::Outcome, question::Ask},
 };
 use tidewater_server::backend::{Backend, Candidacy, RelayedCall};
@@ -53,18 +53,43 @@ pub fn queued_bytes(answer: &Answer) -> usize {
 }
 
 impl Session {
-    pub(super) fn take(self: &Rc<Self>, question: proto::Question) {
-        let (id, node, session) = (question.id, self.node(), Rc::clone(self));
-        let since = Duration::from_micros(question.since);
+    /// Those of one message share their confirmation, and proposals where they can.
+    pub(super) fn take_all(self: &Rc<Self>, questions: Vec<proto::Question>) {
+        let (mut gatherings, mut confirming, mut reads) = (Vec::new(), Vec::new(), 0_usize);
+        for question in questions {
+            let (id, since) = (question.id, Duration::from_micros(question.since));
+            match question.ask {
+                Some(Ask::Confirm(count)) => {
+                    confirming.push(id);
+                    reads = reads.saturating_add(count as usize);
+                }
+                Some(Ask::Propose(proto::Propose { proposal, .. })) => {
+                    let bytes = proposal.len();
+                    match Proposal::decode(proposal) {
+                        Ok(it) => Gathering::of(id, it, bytes, since).add_to(&mut gatherings),
+                        Err(_) => self.answer(Answer::new(id, Err(UNKNOWN))),
+                    }
+                }
+                ask => self.take(id, ask, since),
+            }
+        }
+        gatherings.into_iter().for_each(|it| self.propose(it));
+        if !confirming.is_empty() {
+            let (confirmed, session) = (self.node().confirm_for(reads), Rc::clone(self));
+            spawn_local(async move {
+                let outcome = confirmed.await.map(|()| Outcome::Done(true));
+                (confirming.iter())
+                    .for_each(|id| session.answer(Answer::new(*id, outcome.clone())));
+            });
+        }
+    }
+
+    fn take(self: &Rc<Self>, id: u64, ask: Option<Ask>, since: Duration) {
+        let session = Rc::clone(self);
         let done = |()| Outcome::Done(true);
-        match question.ask {
+        match ask {
             Some(Ask::Raise(raise)) => self.feeder.borrow_mut().raise(id, raise),
             Some(Ask::Lower(cover)) => self.feeder.borrow_mut().lower(id, cover),
-            Some(Ask::Confirm(reads)) => {
-                let confirmed = node.confirm_for(reads as usize);
-                return self.answer_later(id, async move { confirmed.await.map(done) });
-            }
-            Some(Ask::Propose(propose)) => return self.propose(id, propose.proposal, since),
             Some(Ask::MayRenew(asked)) => {
                 let caller = asked.caller.unwrap_or_default().into();
                 let allowed = async move {
@@ -90,7 +115,7 @@ impl Session {
                 return self.answer_later(id, async move { session.page(query.into()).await });
             }
             Some(Ask::Call(call)) => return self.start_call(id, call, since),
-            None => return self.answer(Answer::new(id, Err(UNKNOWN))),
+            _ => return self.answer(Answer::new(id, Err(UNKNOWN))),
         }
         self.wake.notify_one();
     }
@@ -134,32 +159,41 @@ impl Session {
         }
     }
 
-    fn propose(self: &Rc<Self>, id: u64, proposal: Bytes, since: Duration) {
-        let Ok(proposal) = Proposal::decode(proposal) else {
-            return self.answer(Answer::new(id, Err(UNKNOWN)));
-        };
+    fn propose(self: &Rc<Self>, gathering: Gathering) {
         let (overdue, timed_out) = oneshot::channel();
-        let (node, session) = (self.node(), Rc::clone(self));
-        let written = node.write_patiently(proposal, since.min(node.write_clock()), overdue);
-        self.answer_later(id, async move {
+        let (node, session, parts) = (self.node(), Rc::clone(self), gathering.parts);
+        let since = gathering.since.min(node.write_clock());
+        let written = node.write_patiently(gathering.proposal, since, overdue);
+        spawn_local(async move {
             let applied = tokio::select! {
-                applied = written => applied?,
-                Ok(()) = timed_out => return Err(errors::TIMED_OUT),
+                applied = written => applied,
+                Ok(()) = timed_out => Err(errors::TIMED_OUT),
             };
-            let (mut replies, mut room) = (Vec::new(), LONGEST_ANSWER_BYTES);
-            for reply in applied.replies {
-                let finished = session.finish(reply, &mut room).await;
-                replies.push(finished.unwrap_or_else(|status| proto::Reply {
-                    failure: Some(status.into()),
-                    ..Default::default()
-                }));
+            let applied = match applied {
+                Ok(applied) => applied,
+                Err(status) => {
+                    let fail = |id| session.answer(Answer::new(id, Err(status.clone())));
+                    return parts.iter().for_each(|part| fail(part.id));
+                }
+            };
+            let (mut ttls, mut left) = (applied.ttls.into_iter(), applied.replies.into_iter());
+            for part in parts {
+                let (mut replies, mut room) = (Vec::new(), LONGEST_ANSWER_BYTES);
+                for reply in left.by_ref().take(part.commands) {
+                    let finished = session.finish(reply, &mut room).await;
+                    replies.push(finished.unwrap_or_else(|status| proto::Reply {
+                        failure: Some(status.into()),
+                        ..Default::default()
+                    }));
+                }
+                let outcome = Outcome::Applied(proto::Applied {
+                    ttls: ttls.by_ref().take(part.renewals).collect(),
+                    replies,
+                    revision: applied.revision.0,
+                    lease_clock: micros(applied.lease_clock),
+                });
+                session.answer(Answer::new(part.id, Ok(outcome)));
             }
-            Ok(Outcome::Applied(proto::Applied {
-                ttls: applied.ttls,
-                replies,
-                revision: applied.revision.0,
-                lease_clock: micros(applied.lease_clock),
-            }))
         });
     }
 
@@ -221,9 +255,7 @@ impl Session {
         if page.through <= after && !is_empty {
             return Err(REVISION_TOO_LONG);
         }
-        let mut out = Vec::new();
-        (page.changes.iter())
-            .for_each(|it| changes::encode(&it.record, it.prev.as_ref(), &mut out));
+        let out = changes::encode(&page.changes);
         drop(
             self.queue_room
                 .acquire_many(out.len().min(QUEUED_BYTES) as u32)

@@ -18,7 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 use prost::Message;
-use tidewater_feed::{Feeder, FeederTuning, proto};
+use tidewater_feed::{Feeder, FeederTuning, Pace, Walks, proto};
 use tidewater_host::uptime;
 use tidewater_node::{
     ChangeListener, EdgeLane, EdgeLink, LinkReader, LinkWriter, MAX_LISTINGS, Node, Priority,
@@ -50,6 +50,7 @@ struct Source {
     node: Node,
     front: SourceFront,
     wakers: Arc<Wakers>,
+    walks: Arc<Walks>,
     links: AtomicU64,
 }
 
@@ -72,6 +73,7 @@ pub fn accept_edges(node: &Node, front: SourceFront) {
         node: node.clone(),
         front,
         wakers: Arc::default(),
+        walks: Arc::default(),
         links: AtomicU64::default(),
     });
     node.add_change_listener(source.wakers.clone());
@@ -110,6 +112,7 @@ struct Session {
     address: SocketAddr,
     feeder: RefCell<Feeder>,
     wake: Arc<Notify>,
+    pace: RefCell<Pace>,
     /// Each with the bytes that it may still send.
     calls: RefCell<HashMap<u64, (AbortHandle, Rc<answers::Window>)>>,
     /// Lock and Campaign calls, until the edge says whether it passes their grants on.
@@ -133,11 +136,13 @@ async fn feed(
     let hello = timeout(SILENCE, next_message(&mut reader)).await??.hello;
     let hello = hello.ok_or_else(|| invalid("its first message has no hello"))?;
     tracing::info!(edge = hello.name, %address, "feeds an edge");
+    let feeder = Feeder::new(FeederTuning::DEFAULT, Arc::clone(&source.walks), &hello);
     let session = Rc::new(Session {
         source: Arc::clone(source),
         address,
-        feeder: RefCell::new(Feeder::new(FeederTuning::DEFAULT, &hello)),
+        feeder: RefCell::new(feeder),
         wake,
+        pace: RefCell::default(),
         calls: RefCell::default(),
         candidates: RefCell::default(),
         queue_room: Semaphore::new(QUEUED_BYTES),
@@ -218,7 +223,7 @@ impl Session {
                 continue;
             };
             let up = proto::Up::decode(message).map_err(invalid)?;
-            up.questions.into_iter().for_each(|it| self.take(it));
+            self.take_all(up.questions);
             up.windows.iter().for_each(|it| self.widen(it));
             up.cancelled_calls.iter().for_each(|id| self.cancel(*id));
             for id in &up.granted_calls {
@@ -256,17 +261,22 @@ impl Session {
                 written_at = now;
                 (self.queue_room).add_permits(down.answers.iter().map(answers::queued_bytes).sum());
             }
-            match wait {
-                Duration::ZERO => tokio::task::yield_now().await,
-                _ => drop(
-                    timeout(
-                        wait.min((written_at + BEAT).saturating_sub(now)),
-                        self.wake.notified(),
-                    )
-                    .await,
-                ),
+            if wait.is_zero() {
+                tokio::task::yield_now().await;
+                continue;
             }
+            // A look that finds no news counts too: every entry that the node applies asks for one.
+            let rest = self.pace.borrow_mut().rest_after(now, self.gap());
+            if !rest.is_zero() {
+                sleep(rest).await;
+            }
+            let wait = wait.min((written_at + BEAT).saturating_sub(now));
+            drop(timeout(wait.saturating_sub(rest), self.wake.notified()).await);
         }
+    }
+
+    fn gap(&self) -> Duration {
+        Pace::gap(self.source.front.edges.load(Relaxed))
     }
 
     fn load(self: &Rc<Self>, cold: Vec<tidewater_state::Record>) {
@@ -285,6 +295,7 @@ impl Session {
         let health = *node.health().borrow();
         proto::Standing {
             clock: micros(node.write_clock()),
+            gap: micros(self.gap()),
             is_serving: health.serving,
             leader: health.leader.unwrap_or_default().0,
             term: node.led_term().0,

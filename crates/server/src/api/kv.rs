@@ -57,6 +57,9 @@ pub(super) async fn range(
     });
     let found = found.await?;
     if let Some(token) = lapsed_token {
+        if let Some(found) = call.read_elsewhere(Read::Lapsed(&request)).await? {
+            return Ok(answer(call, found));
+        }
         let prefix = State::queue_of_read(&request);
         Box::pin(require_no_candidate(call, &prefix, token)).await?;
     }

@@ -157,6 +157,8 @@ pub trait Relay: Sync {
 pub enum Read<'a> {
     Range(&'a pb::RangeRequest),
     Txn(&'a pb::TxnRequest),
+    /// That of a waiter whose own key has gone, which only all of history can judge.
+    Lapsed(&'a pb::RangeRequest),
 }
 
 /// Keeps a range followed.

@@ -66,7 +66,7 @@ fn run(seed: u64, paths: &mut FeedPaths) {
                 }
             }
             (26..45, _) => sources[random.random_range(0..3)].apply_some(&truth, random, now),
-            (45..55, None) => link = Some(Link::open(random, &edge.hello(), &truth)),
+            (45..55, None) => link = Some(Link::open(random, &sources, &edge.hello(), &truth)),
             (45..55, Some(link)) => link.up.extend(edge.take_questions()),
             (55..65, Some(link)) => link.take_questions(&mut truth),
             (65..80, Some(link)) => link.feed(&sources[link.source], now),

@@ -1,11 +1,11 @@
 //! A full node that applies the log late, and its end of the link.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use prost::Message;
 use rand::RngExt;
 use tidewater_feed::{
-    Feeder, FeederTuning, changes,
+    Feeder, FeederTuning, Gathering, Walks, changes,
     proto::{self, Answer, answer::Outcome, question::Ask},
 };
 use tidewater_state::{Proposal, State};
@@ -23,6 +23,8 @@ const IN_FLIGHT: usize = 4;
 pub struct Source {
     state: State,
     history: History,
+    /// A link shares with those before it.
+    walks: Arc<Walks>,
     applied: usize,
 }
 
@@ -40,6 +42,7 @@ impl Source {
         Self {
             state: State::default(),
             history: history.expect("an empty disk"),
+            walks: Arc::default(),
             applied: 0,
         }
     }
@@ -65,42 +68,54 @@ pub struct Link {
     /// How much of the log the source must apply before it feeds.
     confirmed_at: usize,
     /// Likewise for each of these.
-    waiting: VecDeque<(usize, u64, Ask)>,
+    waiting: VecDeque<(usize, u64, Option<Ask>)>,
 }
 
 impl Link {
-    pub fn open(random: &mut Random, hello: &proto::Hello, truth: &Truth) -> Self {
+    pub fn open(
+        random: &mut Random,
+        sources: &[Source],
+        hello: &proto::Hello,
+        truth: &Truth,
+    ) -> Self {
         let tuning = FeederTuning {
             step_bytes: random.random_range(200..4000),
             most_behind: 100,
             longest_revision_bytes: 12 << 10,
         };
+        let source = random.random_range(0..sources.len());
         Self {
-            source: random.random_range(0..3),
+            source,
             up: VecDeque::new(),
             down: VecDeque::new(),
-            feeder: Feeder::new(tuning, hello),
+            feeder: Feeder::new(tuning, Arc::clone(&sources[source].walks), hello),
             confirmed_at: truth.log.len(),
             waiting: VecDeque::new(),
         }
     }
 
     pub fn take_questions(&mut self, truth: &mut Truth) {
+        let mut gatherings = Vec::new();
         for question in self.up.drain(..) {
             let proto::Question { id, ask, .. } =
                 Message::decode(&question.encode_to_vec()[..]).expect("it was just encoded");
             match ask.expect("it asks something") {
                 Ask::Raise(raise) => self.feeder.raise(id, raise),
                 Ask::Lower(cover) => self.feeder.lower(id, cover),
-                ask => {
-                    if let Ask::Propose(propose) = &ask {
-                        let proposal = Proposal::decode(propose.proposal.clone());
-                        (proposal.expect("a proposal").commands.into_iter())
-                            .for_each(|command| truth.commit(command.op));
-                    }
-                    self.waiting.push_back((truth.log.len(), id, ask));
+                Ask::Propose(propose) => {
+                    let bytes = propose.proposal.len();
+                    let proposal = Proposal::decode(propose.proposal).expect("a proposal");
+                    Gathering::of(id, proposal, bytes, Duration::ZERO).add_to(&mut gatherings);
                 }
+                ask => self.waiting.push_back((truth.log.len(), id, Some(ask))),
             }
+        }
+        for Gathering {
+            proposal, parts, ..
+        } in gatherings
+        {
+            (proposal.commands.into_iter()).for_each(|command| truth.commit(command.op));
+            (self.waiting).extend(parts.iter().map(|part| (truth.log.len(), part.id, None)));
         }
     }
 
@@ -110,12 +125,9 @@ impl Link {
         }
         while let Some((_, id, ask)) = self.waiting.pop_front_if(|(at, ..)| *at <= source.applied) {
             let outcome = match ask {
-                Ask::Page(query) => source.history.read(&query.into()).map(|page| {
-                    let mut out = Vec::new();
-                    (page.changes.iter())
-                        .for_each(|it| changes::encode(&it.record, it.prev.as_ref(), &mut out));
+                Some(Ask::Page(query)) => source.history.read(&query.into()).map(|page| {
                     Outcome::Page(proto::Page {
-                        changes: out.into(),
+                        changes: changes::encode(&page.changes).into(),
                         through: page.through.0,
                     })
                 }),
@@ -158,7 +170,7 @@ mod tests {
             )],
             ..Default::default()
         };
-        let (mut source, mut feeder) = (Source::new(), Feeder::new(tuning, &hello));
+        let (mut source, mut feeder) = (Source::new(), Feeder::new(tuning, Arc::default(), &hello));
         let puts = ["a", "b", "c"].map(|key| {
             Op::Put(pb::PutRequest {
                 key: key.into(),

@@ -83,6 +83,11 @@ impl State {
         self.leases.clock_ms = self.leases.clock_ms.max(clock_ms);
     }
 
+    /// Brings into the cache what [`State::take_record`] will read for these keys.
+    pub fn look_ahead_to_keys(&self, keys: &[&[u8]]) {
+        self.keys.tree.warm(keys);
+    }
+
     /// Stores a key's new version, or its deletion.
     pub fn take_record(&mut self, record: Record) -> Change {
         match record.is_tombstone() {
