@@ -163,7 +163,7 @@ impl Session {
         let (overdue, timed_out) = oneshot::channel();
         let (node, session, parts) = (self.node(), Rc::clone(self), gathering.parts);
         let since = gathering.since.min(node.write_clock());
-        let written = node.write_patiently(gathering.proposal, since, overdue);
+        let written = node.write_for_edge(gathering.proposal, since, overdue);
         spawn_local(async move {
             let applied = tokio::select! {
                 applied = written => applied,
