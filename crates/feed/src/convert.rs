@@ -13,19 +13,20 @@ use crate::proto::{self, answer::Outcome, caller::Kind};
 
 impl From<&KeyRange> for proto::Range {
     fn from(range: &KeyRange) -> Self {
-        let (start, end) = bounds(range);
-        Self { start, end }
+        let (is_key, (start, end)) = match range {
+            KeyRange::Key(key) => (true, (key.clone(), None)),
+            _ => (false, bounds(range)),
+        };
+        Self { start, end, is_key }
     }
 }
 
 /// A missing range is empty.
 pub(crate) fn range_of(range: &Option<proto::Range>) -> KeyRange {
-    let Some(proto::Range { start, end }) = range.clone() else {
-        return KeyRange::Between(Default::default(), Default::default());
-    };
-    match end.as_ref().and_then(|end| end.strip_suffix(b"\0")) {
-        Some(key) if key == start => KeyRange::Key(start),
-        _ => between(start, end),
+    match range.clone() {
+        None => KeyRange::Between(Default::default(), Default::default()),
+        Some(range) if range.is_key => KeyRange::Key(range.start),
+        Some(range) => between(range.start, range.end),
     }
 }
 

@@ -1,7 +1,7 @@
 //! A source's end of one edge's feed.
 //!
 //! It is a cursor into the node's history, as a watch is, so a slow edge costs no memory. Its driver
-//! calls [`Feeder::look`] under the state's lock, and [`Feeder::step`] after letting go of it.
+//! calls [`Feeder::look`], and then [`Feeder::step`]. Only a look that has a [`Need`] takes the state's lock.
 //!
 //! A range's keys are sent in pieces. Each piece is as of the revision that the feed has reached, and
 //! its changes follow from then on. So no snapshot is kept, and a large range delays nothing for long.
@@ -11,10 +11,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use prost::Message;
 use tidewater_state::{
-    Change, QuietSpanList, QuietSpans, Record, RulesMark, State,
-    coverage::{Coverage, Level, between, bounds},
+    QuietSpanList, QuietSpans, Record, RulesMark, State,
+    coverage::{Bearings, Level, between, bounds},
 };
-use tidewater_storage::{History, Long, Query};
+use tidewater_storage::History;
 use tidewater_wire::{Code, KeyRange, Revision, Status, planted::Bug};
 
 use crate::{
@@ -22,13 +22,16 @@ use crate::{
     changes::Encoder,
     convert::range_of,
     proto::{self, Answer, answer::Outcome},
+    sieve::Sieve,
 };
 
 const TOO_LARGE: Status = Status::constant(Code::ResourceExhausted, "the range is too large");
 const GIVEN_UP: Status = Status::constant(Code::Aborted, "the range's keys were not all sent");
 
-/// Changes that are matched between two looks at the size of the update.
-const SLICE: usize = 1024;
+/// Keys wait this long for a moment at which apply does not hold the state.
+const KEYS_PATIENCE: Duration = Duration::from_millis(8);
+/// More single keys than this are not looked up under the state's lock.
+const MOST_COPIED_KEYS: usize = 128;
 /// A range's size is judged by so many of its records.
 const SAMPLES: usize = 16;
 /// What a record takes in an edge's tree, beyond its encoding.
@@ -57,19 +60,20 @@ impl Tuning {
 
 pub struct Feeder {
     tuning: Tuning,
-    walks: Arc<Walks>,
     /// `None` until an edge that has no state has been sent one.
     sent: Option<Revision>,
-    coverage: Coverage,
+    sieve: Sieve,
     /// What the edge has of these.
     rules: Option<RulesMark>,
     quiet_spans: Option<QuietSpans>,
     /// Rules in which only tokens' lives have changed are not sent before this.
     tokens_due: Duration,
-    orders: Vec<(u64, Order)>,
+    orders: VecDeque<(u64, Order)>,
     fills: VecDeque<Fill>,
-    /// Known since the last look.
-    fresh: Vec<Answer>,
+    /// Since when those have waited for a look at the state.
+    keys_wanted_at: Option<Duration>,
+    /// Known since the last look, each with a revision that it may show.
+    fresh: Vec<(Revision, Answer)>,
     /// Each with the revision that it must follow.
     waiting: VecDeque<(Revision, Answer)>,
 }
@@ -90,13 +94,17 @@ struct Fill {
 /// What one step needs of the state.
 pub struct Look {
     now: Duration,
-    revision: Revision,
-    compacted: Revision,
-    lease_clock: Duration,
-    rules: RulesMark,
-    quiet_spans: QuietSpans,
-    /// Only if it is needed, since apply must copy what a snapshot shares.
+    bearings: Arc<Bearings>,
+    /// It has the rules if they are due, and the keys that are wanted.
     snapshot: Option<State>,
+}
+
+/// Whether a look should be at the state itself. Apply is slowed by every thread that waits for that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    No,
+    IfFree,
+    Yes,
 }
 
 pub struct Step {
@@ -104,6 +112,8 @@ pub struct Step {
     pub answers: Vec<Answer>,
     /// Call again without waiting.
     pub has_more: bool,
+    /// Call again soon, even if nothing happens.
+    pub awaits_state: bool,
     /// Records whose values the node should load.
     pub cold: Vec<Record>,
 }
@@ -115,62 +125,102 @@ impl Step {
         update.is_reset
             || update.rules.is_some()
             || update.quiet_spans.is_some()
-            || !(update.changes.is_empty() && update.covers.is_empty() && self.answers.is_empty())
+            || !(update.changes.is_empty() && update.key_changes.is_empty())
+            || !(update.covers.is_empty() && self.answers.is_empty())
     }
 }
 
 impl Feeder {
     /// Make the first look only after the node has confirmed a read, so that it is not behind the edge.
     pub fn new(tuning: Tuning, walks: Arc<Walks>, hello: &proto::Hello) -> Self {
-        let mut coverage = Coverage::default();
+        let mut sieve = Sieve::new(tuning, walks);
         for cover in &hello.covers {
-            coverage.set(&range_of(&cover.range), cover.level().into(), Revision(0));
+            sieve.set(&range_of(&cover.range), cover.level().into());
         }
         Self {
             tuning,
-            walks,
             sent: (hello.revision > 0).then_some(Revision(hello.revision)),
-            coverage,
+            sieve,
             rules: None,
             quiet_spans: None,
             tokens_due: Duration::ZERO,
-            orders: Vec::new(),
+            orders: VecDeque::new(),
             fills: VecDeque::new(),
+            keys_wanted_at: None,
             fresh: Vec::new(),
             waiting: VecDeque::new(),
         }
     }
 
     pub fn raise(&mut self, id: u64, raise: proto::Raise) {
-        self.orders.push((id, Order::Raise(raise)));
+        self.orders.push_back((id, Order::Raise(raise)));
     }
 
     pub fn lower(&mut self, id: u64, cover: proto::Cover) {
-        self.orders.push((id, Order::Lower(cover)));
+        self.orders.push_back((id, Order::Lower(cover)));
     }
 
-    /// Sends `answer` after everything that the state has at the next look.
-    pub fn answer(&mut self, answer: Answer) {
-        self.fresh.push(answer);
+    /// Sends `answer` after everything that the state has at the next look, and after the revision that it
+    /// `shows`. One that was read in the middle of an entry may be ahead of that look's bearings.
+    pub fn answer(&mut self, answer: Answer, shows: Revision) {
+        self.fresh.push((shows, answer));
     }
 
-    pub fn look(&mut self, state: &State, now: Duration) -> Look {
-        let (revision, rules) = (state.revision(), state.rules_mark());
-        let follows = match Bug::EarlyAnswer.is_planted() {
+    pub fn need(&mut self, bearings: &Bearings, now: Duration) -> Need {
+        if self.are_due(&bearings.rules, now) {
+            Need::Yes
+        } else if !self.wants_keys(now) {
+            Need::No
+        } else if now < *self.keys_wanted_at.get_or_insert(now) + KEYS_PATIENCE {
+            Need::IfFree
+        } else {
+            Need::Yes
+        }
+    }
+
+    fn wants_keys(&self, now: Duration) -> bool {
+        self.orders.iter().any(|(_, order)| order.needs_keys())
+            || self.fills.iter().any(|it| it.is_due(now))
+    }
+
+    /// `bearings` are from after all the answers so far. Give the `state` as [`Feeder::need`] says of them.
+    pub fn look(&mut self, bearings: Arc<Bearings>, state: Option<&State>, now: Duration) -> Look {
+        let bearings = state.map_or(bearings, |state| Arc::new(state.bearings()));
+        let follows = |shows: Revision| match Bug::EarlyAnswer.is_planted() {
             true => Revision(0),
-            false => revision,
+            false => shows.max(bearings.revision),
         };
-        (self.waiting).extend(self.fresh.drain(..).map(|answer| (follows, answer)));
-        let needs_keys = self.orders.iter().any(|(_, order)| order.needs_keys())
-            || self.fills.iter().any(|it| it.is_due(now));
+        let fresh = self.fresh.drain(..);
+        (self.waiting).extend(fresh.map(|(shows, answer)| (follows(shows), answer)));
+        self.keys_wanted_at.take_if(|_| state.is_some());
+        let snapshot = state.map(|state| self.excerpt(state, &bearings, now));
         Look {
             now,
-            revision,
-            compacted: state.compact_revision(),
-            lease_clock: state.lease_clock(),
-            snapshot: (needs_keys || self.are_due(&rules, now)).then(|| state.clone()),
-            quiet_spans: state.quiet_spans().clone(),
-            rules,
+            bearings,
+            snapshot,
+        }
+    }
+
+    /// A state with all that the step needs. Single keys are copied out, since apply must copy every page
+    /// that it changes while a snapshot lives.
+    fn excerpt(&self, state: &State, bearings: &Bearings, now: Duration) -> State {
+        let raised = self.orders.iter().filter_map(|(_, order)| match order {
+            Order::Raise(raise) if order.needs_keys() => Some(range_of(&raise.range)),
+            _ => None,
+        });
+        let wanted = raised.chain(self.fills.iter().map(|fill| fill.rest.clone()));
+        let mut excerpt = State::partial();
+        for (count, range) in wanted.enumerate() {
+            match range {
+                KeyRange::Key(key) if count < MOST_COPIED_KEYS => {
+                    drop(state.get(&key).map(|it| excerpt.take_record(it.clone())));
+                }
+                _ => return state.clone(),
+            }
+        }
+        match self.are_due(&bearings.rules, now) {
+            true => state.clone(),
+            false => excerpt,
         }
     }
 
@@ -184,21 +234,23 @@ impl Feeder {
     /// asked of the feeder between `look` and this.
     pub fn step(&mut self, look: Look, history: &History) -> Step {
         let mut update = proto::Update {
-            lease_clock_ms: look.lease_clock.as_millis() as u64,
+            lease_clock_ms: look.bearings.lease_clock.as_millis() as u64,
             ..Default::default()
         };
         let sent = self.send_changes(&look, history, &mut update);
         (self.sent, update.revision) = (Some(sent), sent.0);
-        update.compacted = look.compacted.min(sent).0;
+        update.compacted = look.bearings.compacted.min(sent).0;
         if !Bug::LateRules.is_planted() || self.rules.is_none() || update.changes.is_empty() {
             self.send_rules(&look, &mut update);
         }
 
         let (mut answers, mut cold) = (Vec::new(), Vec::new());
-        for (id, order) in std::mem::take(&mut self.orders) {
-            self.obey(id, order, look.snapshot.as_ref(), &mut update, &mut answers);
+        let state = look.snapshot.as_ref();
+        let may_obey = |(_, order): &mut (u64, Order)| state.is_some() || !order.needs_keys();
+        while let Some((id, order)) = self.orders.pop_front_if(may_obey) {
+            self.obey(id, order, state, &mut update, &mut answers);
         }
-        if let Some(state) = look.snapshot.as_ref().filter(|_| sent == look.revision) {
+        if let Some(state) = state.filter(|_| sent == look.bearings.revision) {
             cold = self.send_keys(state, look.now, &mut update, &mut answers);
         }
         let mut bytes = 0;
@@ -211,26 +263,33 @@ impl Feeder {
         Step {
             update,
             answers,
-            has_more: sent < look.revision
-                || !(self.waiting.is_empty() && self.fresh.is_empty())
-                || self.fills.iter().any(|it| it.is_due(look.now)),
+            has_more: sent < look.bearings.revision
+                || self
+                    .waiting
+                    .front()
+                    .is_some_and(|(follows, _)| *follows <= sent)
+                || !self.fresh.is_empty()
+                || (state.is_some() && self.wants_keys(look.now)),
+            awaits_state: !self.waiting.is_empty() || self.wants_keys(look.now),
             cold,
         }
     }
 
     fn send_rules(&mut self, look: &Look, update: &mut proto::Update) {
         if let Some(state) =
-            (look.snapshot.as_ref()).filter(|_| self.are_due(&look.rules, look.now))
+            (look.snapshot.as_ref()).filter(|_| self.are_due(&look.bearings.rules, look.now))
         {
             let encoded = state.encode_rules();
             // So the tokens of a large fleet take at most 1 MB a second.
             self.tokens_due = look.now + Duration::from_micros(encoded.len() as u64);
-            (self.rules, update.rules) = (Some(look.rules.clone()), Some(encoded.into()));
+            (self.rules, update.rules) = (Some(look.bearings.rules.clone()), Some(encoded.into()));
         }
-        if !(self.quiet_spans.as_ref()).is_some_and(|sent| sent.is_clone_of(&look.quiet_spans)) {
-            let spans = look.quiet_spans.save();
+        if !(self.quiet_spans.as_ref())
+            .is_some_and(|sent| sent.is_clone_of(&look.bearings.quiet_spans))
+        {
+            let spans = look.bearings.quiet_spans.save();
             update.quiet_spans = Some(QuietSpanList { spans }.encode_to_vec().into());
-            self.quiet_spans = Some(look.quiet_spans.clone());
+            self.quiet_spans = Some(look.bearings.quiet_spans.clone());
         }
     }
 
@@ -241,107 +300,21 @@ impl Feeder {
         history: &History,
         update: &mut proto::Update,
     ) -> Revision {
-        let mut out = Vec::new();
-        let reached =
-            (self.sent).and_then(|sent| self.read(sent, look.revision, history, &mut out));
-        if let Some(reached) = reached {
-            update.changes = out.into();
+        let read = |sent| self.sieve.read(sent, look.bearings.revision, history);
+        if let Some((picked, reached)) = self.sent.and_then(read) {
+            (update.changes, update.key_changes) = (picked.in_ranges.into(), picked.to_keys.into());
             return reached;
         }
         update.is_reset = true;
-        for (range, _) in self.coverage.covered() {
-            self.coverage.set(&range, Level::Changes, Revision(0));
+        for (range, _) in self.sieve.coverage().covered() {
+            self.sieve.set(&range, Level::Changes);
         }
-        let given_up = self.fills.drain(..);
-        (self.fresh).extend(given_up.map(|fill| Answer::new(fill.id, Err(GIVEN_UP))));
-        look.revision
-    }
-
-    /// `None` if the changes cannot be had.
-    fn read(
-        &self,
-        mut sent: Revision,
-        through: Revision,
-        history: &History,
-        out: &mut Vec<u8>,
-    ) -> Option<Revision> {
-        let Some(hull) = self.coverage.hull() else {
-            return Some(through.max(sent));
-        };
-        let most = self.tuning.step_bytes;
-        loop {
-            let stop;
-            (sent, stop) = (self.walks).follow(&self.coverage, (sent, through), most, out);
-            if sent >= through || out.len() >= most {
-                return Some(sent);
-            }
-            let before = out.len();
-            let copy = |changes: &[&Change], reached: Revision| {
-                self.copy_slice(changes, reached.min(stop), out)
-            };
-            if let Some(reached) = history.feed(sent, SLICE, copy).flatten() {
-                (self.walks).share(&self.coverage, (sent, reached), &out[before..]);
-                sent = reached;
-                continue;
-            }
-            out.truncate(before);
-            if through.0 - sent.0 > self.tuning.most_behind {
-                return None;
-            }
-            let query = Query {
-                range: hull,
-                after: sent,
-                through,
-                max_bytes: 4 * self.tuning.step_bytes,
-                want_prev: true,
-            };
-            let long = Long {
-                changes: usize::MAX,
-                memory_bytes: self.tuning.longest_revision_bytes,
-            };
-            let page = history.read_until(&query, long).ok()?;
-            let mut encoder = Encoder::new(out);
-            let is_whole = page.changes.iter().all(|it| self.copy(it, &mut encoder));
-            // One page in a step, so that the edge hears from its source meanwhile.
-            return (is_whole && page.through > sent).then_some(page.through);
-        }
-    }
-
-    /// Copies whole revisions up to `through`, until the step is full. Returns the revision reached, or
-    /// `None` if one is too long or needs a value that is not loaded.
-    fn copy_slice(
-        &self,
-        changes: &[&Change],
-        through: Revision,
-        out: &mut Vec<u8>,
-    ) -> Option<Revision> {
-        let revision = |change: &Change| change.record.mod_revision();
-        let revisions = changes.chunk_by(|a, b| revision(a) == revision(b));
-        let mut encoder = Encoder::new(out);
-        for changes in revisions.take_while(|it| revision(it[0]) <= through) {
-            let most = encoder.bytes() + self.tuning.longest_revision_bytes;
-            if !(changes.iter()).all(|it| self.copy(it, &mut encoder) && encoder.bytes() <= most) {
-                return None;
-            }
-            if encoder.bytes() >= self.tuning.step_bytes {
-                return Some(revision(changes[0]));
-            }
-        }
-        Some(through)
-    }
-
-    /// False if it needs a value that is not loaded.
-    fn copy<'a>(&self, change: &'a Change, encoder: &mut Encoder<'a>) -> bool {
-        let prev = match self.coverage.level_of(change.record.key()) {
-            Level::Nothing => return true,
-            Level::Changes => change.prev.as_ref(),
-            Level::Keys => None,
-        };
-        let is_loaded = !prev.is_some_and(Record::is_cold);
-        if is_loaded {
-            encoder.push(&change.record, prev);
-        }
-        is_loaded
+        let given_up = self
+            .fills
+            .drain(..)
+            .map(|fill| Answer::new(fill.id, Err(GIVEN_UP)));
+        (self.fresh).extend(given_up.map(|answer| (Revision(0), answer)));
+        look.bearings.revision
     }
 
     fn obey(
@@ -388,8 +361,10 @@ impl Feeder {
         is_wrong: impl Fn(Level) -> bool,
         update: &mut proto::Update,
     ) {
-        for (part, _) in (self.coverage.parts(range).iter()).filter(|(_, old)| is_wrong(*old)) {
-            self.coverage.set(part, level, Revision(0));
+        for (part, _) in
+            (self.sieve.coverage().parts(range).iter()).filter(|(_, old)| is_wrong(*old))
+        {
+            self.sieve.set(part, level);
             update.covers.push(proto::Cover::new(part, level));
         }
     }
@@ -430,7 +405,7 @@ impl Feeder {
         cold: &mut Vec<Record>,
         update: &mut proto::Update,
     ) -> bool {
-        let (parts, (_, end)) = (self.coverage.parts(&fill.rest), bounds(&fill.rest));
+        let (parts, (_, end)) = (self.sieve.coverage().parts(&fill.rest), bounds(&fill.rest));
         for (part, _) in parts.into_iter().filter(|(_, level)| *level < Level::Keys) {
             let (mut records, mut cut) = (Vec::new(), None);
             for record in state.records(&part) {
@@ -450,7 +425,7 @@ impl Feeder {
             fill.loading = None;
             let piece =
                 (cut.clone()).map_or(part.clone(), |cut| between(bounds(&part).0, Some(cut)));
-            self.coverage.set(&piece, Level::Keys, Revision(0));
+            self.sieve.set(&piece, Level::Keys);
             let mut encoded = Vec::new();
             let mut encoder = Encoder::new(&mut encoded);
             records.iter().for_each(|it| encoder.push(it, None));
@@ -478,8 +453,11 @@ impl Fill {
         self.loading.is_none_or(|(_, retry_at)| now >= retry_at)
     }
 
-    /// Whether `range` overlaps what is left of it, or ends just where that begins.
+    /// Whether `range` overlaps what is left of it, or ends just where that begins, in its layer.
     fn touches(&self, range: &KeyRange) -> bool {
+        if matches!(range, KeyRange::Key(_)) || matches!(self.rest, KeyRange::Key(_)) {
+            return *range == self.rest;
+        }
         let ((start, end), (own_start, own_end)) = (bounds(range), bounds(&self.rest));
         end.is_none_or(|end| own_start <= end) && own_end.is_none_or(|own_end| start < own_end)
     }
@@ -487,13 +465,15 @@ impl Fill {
 
 /// About what the keys of `range` would take in an edge's memory.
 fn estimate(state: &State, range: &KeyRange) -> u64 {
+    let weigh = |record: &Record| record.wire_len() + RECORD_OVERHEAD_BYTES;
+    if let KeyRange::Key(key) = range {
+        return state.get(key).map_or(0, weigh) as u64;
+    }
     let before = KeyRange::Between(Bytes::new(), bounds(range).0);
     let (first, count) = (state.count(&before), state.count(range));
     let samples = count.min(SAMPLES);
     let sampled =
         (0..samples).filter_map(|at| state.records_from(first + at * count / samples).next());
-    let bytes: usize = sampled
-        .map(|it| it.wire_len() + RECORD_OVERHEAD_BYTES)
-        .sum();
+    let bytes: usize = sampled.map(weigh).sum();
     (bytes / samples.max(1)) as u64 * count as u64
 }

@@ -22,10 +22,11 @@ mod gathering;
 mod mirror;
 mod pace;
 mod questions;
+mod sieve;
 mod walks;
 mod wants;
 
-pub use feeder::{Feeder, Look, Step, Tuning as FeederTuning};
+pub use feeder::{Feeder, Look, Need, Step, Tuning as FeederTuning};
 pub use gathering::{Gathering, Part};
 pub use mirror::Mirror;
 pub use pace::Pace;

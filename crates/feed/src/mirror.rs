@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use prost::Message;
 use tidewater_state::{
-    Auth, Change, QuietSpanList, QuietSpans, State,
+    Auth, Change, QuietSpanList, QuietSpans, Record, State,
     coverage::{Coverage, Level},
 };
 use tidewater_storage::History;
@@ -73,14 +73,20 @@ impl Mirror {
     /// Changes nothing if it fails.
     pub fn apply(&self, update: proto::Update) -> Result<(), Malformed> {
         let (head, revision) = (self.history.head(), Revision(update.revision));
-        let changes = changes::decode(&update.changes)?;
-        let revisions = changes.iter().map(|it| it.record.mod_revision());
-        let is_ordered = revisions.clone().is_sorted()
-            && revisions.clone().all(|it| head < it && it <= revision)
-            && head <= revision
-            && (changes.is_empty() || !update.is_reset);
-        if !is_ordered {
+        let mut changes = changes::decode(&update.changes)?;
+        let key_changes = changes::decode(&update.key_changes)?;
+        let is_ordered = |changes: &[Change]| {
+            let mut revisions = changes.iter().map(|it| it.record.mod_revision());
+            revisions.clone().is_sorted()
+                && revisions.all(|it| head < it && it <= revision)
+                && (changes.is_empty() || !update.is_reset)
+        };
+        if head > revision || !is_ordered(&changes) || !is_ordered(&key_changes) {
             return Err(Malformed("its revisions are out of order"));
+        }
+        if !key_changes.is_empty() {
+            changes.extend(key_changes);
+            changes.sort_by_key(|it| it.record.mod_revision());
         }
         let rules = (update.rules.as_deref().map(State::decode_rules).transpose())
             .map_err(|_| Malformed("its access rules are unreadable"))?;
@@ -123,11 +129,17 @@ impl Mirror {
                 false => revision,
             };
             for (range, level, records) in covers {
-                forgotten.push(state.forget_keys(&range));
-                records
-                    .into_iter()
-                    .for_each(|it| drop(state.take_record(it.record)));
                 coverage.set(&range, level, since);
+                let old = state.forget_keys(&range);
+                // The other layer may still hold them.
+                let is_held = |it: &&Record| {
+                    level < Level::Keys && coverage.level_of(it.key()) == Level::Keys
+                };
+                let kept = old.iter().filter(is_held).cloned();
+                for record in kept.chain(records.into_iter().map(|it| it.record)) {
+                    state.take_record(record);
+                }
+                forgotten.push(old);
             }
             state.take_coverage(coverage.clone());
             self.coverage.store(Arc::new(coverage));

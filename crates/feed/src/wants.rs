@@ -1,8 +1,9 @@
 //! Which ranges an edge asks for, and when it lets them go. `W` is whoever waits for one.
 //!
 //! A watch needs only its range's changes. Keys are held for reads, and may go at any time, which is
-//! what bounds an edge's memory. Once many children of one directory are wanted, the whole directory
-//! is, and further ones cost no round trip.
+//! what bounds an edge's memory. Once many ranges in one directory are wanted, the whole directory
+//! is, and further ones cost no round trip. Single keys never bring their directory: where each client
+//! follows its own, every edge would get the keys of the whole fleet.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +22,9 @@ use crate::{
 
 /// Deeper directories are never merged into.
 const MAX_DEPTH: usize = 8;
+/// What a range counts against [`Tuning::most_ranges`]. A single key counts one for each so many bytes.
+const RANGE_WEIGHT: usize = 8;
+const KEY_WEIGHT_BYTES: usize = MAX_HELD_BOUND_BYTES / RANGE_WEIGHT;
 /// A range whose bounds are longer is read from the source, and watched as part of a wider one.
 const MAX_HELD_BOUND_BYTES: usize = 1024;
 
@@ -32,7 +36,7 @@ pub struct Tuning {
     pub merge_at: usize,
     /// A range is kept for this long after its last use. One that did not fit is not asked for meanwhile.
     pub linger: Duration,
-    /// Past this many ranges, none lingers, and reads of new ones are passed on.
+    /// Past this many short keys, or fewer ranges, none lingers, and reads of new ones are passed on.
     pub most_ranges: usize,
 }
 
@@ -42,7 +46,7 @@ impl Tuning {
             key_bytes,
             merge_at: 16,
             linger: Duration::from_secs(30),
-            most_ranges: 32_768,
+            most_ranges: 32_768 * RANGE_WEIGHT,
         }
     }
 }
@@ -50,6 +54,8 @@ impl Tuning {
 pub struct Wants<W> {
     tuning: Tuning,
     wants: BTreeMap<KeyRange, Want<W>>,
+    /// Theirs, in all.
+    weight: usize,
     /// Hashes of the children that have lately been asked for, by directory.
     children: BTreeMap<(Level, Bytes), BTreeSet<u64>>,
     children_cleared_at: Duration,
@@ -65,6 +71,8 @@ struct Want<W> {
     changes: Part<W>,
     keys: Part<W>,
     watches: usize,
+    /// The most that the source may be sending.
+    raised: Level,
 }
 
 struct Part<W> {
@@ -107,6 +115,7 @@ impl<W> Default for Want<W> {
             changes: part(),
             keys: part(),
             watches: 0,
+            raised: Level::Nothing,
         }
     }
 }
@@ -139,6 +148,7 @@ impl<W> Wants<W> {
         Self {
             tuning,
             wants: BTreeMap::new(),
+            weight: 0,
             children: BTreeMap::new(),
             children_cleared_at: Duration::ZERO,
             asks: Vec::new(),
@@ -163,7 +173,7 @@ impl<W> Wants<W> {
     ) -> KeyRange {
         let range = &with_short_bounds(range);
         let pinned = self.covering(range, Level::Changes).unwrap_or_else(|| {
-            let range = canonical(range);
+            let range = range.detached();
             let stage = self.wants.get(&range).map(|want| want.changes.stage);
             if stage != Some(Stage::Asked) {
                 self.ask(&range, Level::Changes, None, now);
@@ -205,9 +215,9 @@ impl<W> Wants<W> {
                 .used_at = now;
             return Reading::Here;
         }
-        let range = canonical(range);
+        let range = range.detached();
         let has_room =
-            self.wants.len() < self.tuning.most_ranges && range.byte_len() <= MAX_HELD_BOUND_BYTES;
+            self.weight < self.tuning.most_ranges && range.byte_len() <= MAX_HELD_BOUND_BYTES;
         match self.wants.get(&range).map(|want| want.keys.stage) {
             Some(Stage::Asked) => {}
             None | Some(Stage::Unwanted) if may_hold && has_room => {
@@ -226,7 +236,7 @@ impl<W> Wants<W> {
     fn covering(&self, range: &KeyRange, level: Level) -> Option<KeyRange> {
         let mut candidates = directories(range)
             .map(KeyRange::prefix)
-            .chain([canonical(range)]);
+            .chain([range.detached()]);
         let covers = |want: &Want<W>| {
             want.keys.stage == Stage::Covered
                 || (level < Level::Keys && want.changes.stage == Stage::Covered)
@@ -240,7 +250,12 @@ impl<W> Wants<W> {
     }
 
     fn ask(&mut self, range: &KeyRange, level: Level, most_bytes: Option<u64>, now: Duration) {
-        let part = self.wants.entry(range.clone()).or_default().part(level);
+        let want = self.wants.entry(range.clone()).or_insert_with(|| {
+            self.weight += weight(range);
+            Want::default()
+        });
+        want.raised = want.raised.max(level);
+        let part = want.part(level);
         (part.stage, part.used_at) = (Stage::Asked, now);
         part.asked += 1;
         self.asks.push(Ask::Raise(proto::Raise {
@@ -251,7 +266,10 @@ impl<W> Wants<W> {
     }
 
     fn count_child(&mut self, range: &KeyRange, level: Level, now: Duration) {
-        if self.children.len() >= self.tuning.most_ranges {
+        if matches!(range, KeyRange::Key(_)) {
+            return;
+        }
+        if self.children.len() * RANGE_WEIGHT >= self.tuning.most_ranges {
             self.children.clear();
         }
         // The root would bring every change of the store.
@@ -328,10 +346,10 @@ impl<W> Wants<W> {
         if now >= self.children_cleared_at + self.tuning.linger {
             (self.children, self.children_cleared_at) = (BTreeMap::new(), now);
         }
-        let linger = self.tuning.linger * u32::from(self.wants.len() <= self.tuning.most_ranges);
+        let linger = self.tuning.linger * u32::from(self.weight <= self.tuning.most_ranges);
         // Keys spare the link each change's replaced record, and a fleet that restarts reads them all again.
         let is_roomy = self.held_bytes <= self.tuning.key_bytes / 2;
-        self.wants.retain(|_, want| {
+        self.wants.retain(|range, want| {
             let (before, is_watched) = (want.level(), want.watches > 0);
             let watched_at = if is_watched {
                 now
@@ -352,9 +370,17 @@ impl<W> Wants<W> {
                     part.stage = Stage::Unwanted;
                 }
             }
-            self.has_excess |= want.level() < before;
+            if !matches!(range, KeyRange::Key(_)) {
+                self.has_excess |= want.level() < before;
+            } else if want.level() < want.raised {
+                want.raised = want.level();
+                self.lowering += 1;
+                (self.asks).push(Ask::Lower(proto::Cover::new(range, want.raised)));
+            }
             let is_needed = |part: &Part<W>| part.stage != Stage::Unwanted || part.asked > 0;
-            is_watched || is_needed(&want.keys) || is_needed(&want.changes)
+            let is_kept = is_watched || is_needed(&want.keys) || is_needed(&want.changes);
+            self.weight -= if is_kept { 0 } else { weight(range) };
+            is_kept
         });
         if std::mem::take(&mut self.has_excess) {
             self.lower_excess(coverage);
@@ -373,12 +399,14 @@ impl<W> Wants<W> {
         self.has_excess = true;
     }
 
+    /// Of ranges, which may overlap. A single key is lowered by its own want.
     fn lower_excess(&mut self, coverage: &Coverage) {
         let mut wanted = Coverage::default();
-        for (range, want) in &self.wants {
+        let first_range = KeyRange::Between(Bytes::new(), Bytes::new());
+        for (range, want) in self.wants.range(first_range..) {
             wanted.raise(range, want.level(), Revision(0));
         }
-        for (range, level) in coverage.covered() {
+        for (range, level) in coverage.without_keys().covered() {
             for (part, less) in wanted
                 .parts(&range)
                 .into_iter()
@@ -391,11 +419,10 @@ impl<W> Wants<W> {
     }
 }
 
-/// A copy of `range`, in the form in which it comes back in a question.
-fn canonical(range: &KeyRange) -> KeyRange {
+fn weight(range: &KeyRange) -> usize {
     match range {
-        KeyRange::Key(_) => range.detached(),
-        _ => range_of(&Some((&range.detached()).into())),
+        KeyRange::Key(key) => 1 + key.len() / KEY_WEIGHT_BYTES,
+        _ => RANGE_WEIGHT,
     }
 }
 

@@ -3,10 +3,11 @@
 //! An edge speaks for its callers, so it passes the same checks as any peer: a peer certificate, or
 //! without TLS the same user on the same machine.
 
-use std::{io, os::fd::AsFd, time::Duration};
+use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use tidewater_state::Proposal;
+use tidewater_state::coverage::Bearings;
 use tidewater_wire::{LogIndex, Status, Url};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
@@ -145,8 +146,9 @@ impl Node {
         &self.shared.config.site
     }
 
-    pub fn applied(&self) -> LogIndex {
-        self.shared.store.applied()
+    /// The last entry applied, and where that left the state. It does not wait for the state's lock.
+    pub fn bearings(&self) -> (LogIndex, Arc<Bearings>) {
+        self.shared.store.apply.bearings()
     }
 
     pub fn name(&self) -> &str {

@@ -136,6 +136,7 @@ fn each_bug_in_an_edges_feed() {
         (Bug::LateRules, "before the access rules"),
         (Bug::RepeatedWrite, "P3: a write through an edge"),
         (Bug::AnothersWalk, "P4: an edge holds other keys"),
+        (Bug::MissedKey, "P4: an edge holds other keys"),
     ] {
         let search = move || {
             bug.plant_in_this_thread();

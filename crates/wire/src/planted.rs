@@ -41,6 +41,8 @@ pub enum Bug {
     RepeatedWrite,
     /// An edge's source sends it changes that were picked for other ranges.
     AnothersWalk,
+    /// An edge's source leaves out the changes to single keys.
+    MissedKey,
 }
 
 impl Bug {

@@ -79,7 +79,7 @@ impl Session {
             spawn_local(async move {
                 let outcome = confirmed.await.map(|()| Outcome::Done(true));
                 (confirming.iter())
-                    .for_each(|id| session.answer(Answer::new(*id, outcome.clone())));
+                    .for_each(|id| session.answer_applied(Answer::new(*id, outcome.clone())));
             });
         }
     }
@@ -121,7 +121,16 @@ impl Session {
     }
 
     fn answer(&self, answer: Answer) {
-        self.feeder.borrow_mut().answer(answer);
+        self.answer_showing(answer, self.node().history().head());
+    }
+
+    /// For what the node says only at the end of an entry.
+    fn answer_applied(&self, answer: Answer) {
+        self.answer_showing(answer, Revision(0));
+    }
+
+    fn answer_showing(&self, answer: Answer, revision: Revision) {
+        self.feeder.borrow_mut().answer(answer, revision);
         self.wake.notify_one();
     }
 
@@ -192,7 +201,7 @@ impl Session {
                     revision: applied.revision.0,
                     lease_clock: micros(applied.lease_clock),
                 });
-                session.answer(Answer::new(part.id, Ok(outcome)));
+                session.answer_applied(Answer::new(part.id, Ok(outcome)));
             }
         });
     }

@@ -18,7 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 use prost::Message;
-use tidewater_feed::{Feeder, FeederTuning, Pace, Walks, proto};
+use tidewater_feed::{Feeder, FeederTuning, Need, Pace, Walks, proto};
 use tidewater_host::uptime;
 use tidewater_node::{
     ChangeListener, EdgeLane, EdgeLink, LinkReader, LinkWriter, MAX_LISTINGS, Node, Priority,
@@ -41,6 +41,8 @@ const MAX_LINKS: usize = 256;
 const SILENCE: Duration = Duration::from_secs(3);
 /// An edge whose ranges have no changes is told this often how far the feed has come.
 const PROGRESS_EVERY: Duration = Duration::from_millis(20);
+/// Nothing announces that apply has let go of the state.
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// Of replies and pages that wait for the link.
 const QUEUED_BYTES: usize = 512 << 10;
 /// Pages of history that are read from the disk at once, for one edge.
@@ -240,14 +242,22 @@ impl Session {
             let (mut is_due, mut wait) = (now >= written_at + BEAT, BEAT);
             if self.is_confirmed.get() {
                 let mut feeder = self.feeder.borrow_mut();
-                let index = node.applied().0;
-                let look = feeder.look(&node.state(), now);
+                let (index, bearings) = node.bearings();
+                let state = match feeder.need(&bearings, now) {
+                    Need::No => None,
+                    Need::IfFree => node.try_state(),
+                    Need::Yes => Some(node.state()),
+                };
+                let look = feeder.look(bearings, state.as_deref(), now);
+                drop(state);
                 let step = feeder.step(look, node.history());
-                applied = if step.has_more { applied } else { index };
+                applied = if step.has_more { applied } else { index.0 };
                 let has_moved = told != Some(step.update.revision);
                 is_due |= step.has_news() || (has_moved && now >= written_at + PROGRESS_EVERY);
                 if step.has_more {
                     wait = Duration::ZERO;
+                } else if step.awaits_state {
+                    wait = LOOK_AGAIN;
                 } else if (has_moved && !is_due) || !step.cold.is_empty() {
                     wait = PROGRESS_EVERY;
                 }

@@ -55,7 +55,7 @@ impl<'a> Edge<'a> {
             key_bytes: random.random_range(2_000..30_000),
             merge_at: random.random_range(2..8),
             linger: Duration::from_millis(random.random_range(50..1500)),
-            most_ranges: random.random_range(10..60),
+            most_ranges: random.random_range(40..300),
         };
         Self {
             mirror: Mirror::new(random.random_range(4_000..100_000)),

@@ -69,7 +69,7 @@ fn run(seed: u64, paths: &mut FeedPaths) {
             (45..55, None) => link = Some(Link::open(random, &sources, &edge.hello(), &truth)),
             (45..55, Some(link)) => link.up.extend(edge.take_questions()),
             (55..65, Some(link)) => link.take_questions(&mut truth),
-            (65..80, Some(link)) => link.feed(&sources[link.source], now),
+            (65..80, Some(link)) => link.feed(&sources[link.source], random, now),
             (80..95, Some(link)) => {
                 if let Some(down) = link.down.pop_front() {
                     edge.take(down, &truth, now);

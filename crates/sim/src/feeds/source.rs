@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use prost::Message;
 use rand::RngExt;
 use tidewater_feed::{
-    Feeder, FeederTuning, Gathering, Walks, changes,
+    Feeder, FeederTuning, Gathering, Need, Walks, changes,
     proto::{self, Answer, answer::Outcome, question::Ask},
 };
 use tidewater_state::{Proposal, State};
@@ -119,7 +119,7 @@ impl Link {
         }
     }
 
-    pub fn feed(&mut self, source: &Source, now: Duration) {
+    pub fn feed(&mut self, source: &Source, random: &mut Random, now: Duration) {
         if source.applied < self.confirmed_at || self.down.len() >= IN_FLIGHT {
             return;
         }
@@ -134,9 +134,15 @@ impl Link {
                 _ => Ok(Outcome::Done(true)),
             };
             self.feeder
-                .answer(Answer::new(id, outcome.map_err(Into::into)));
+                .answer(Answer::new(id, outcome.map_err(Into::into)), Revision(0));
         }
-        let look = self.feeder.look(&source.state, now);
+        let bearings = Arc::new(source.state.bearings());
+        let has_state = match self.feeder.need(&bearings, now) {
+            Need::No => false,
+            Need::IfFree => random.random(),
+            Need::Yes => true,
+        };
+        let look = (self.feeder).look(bearings, has_state.then_some(&source.state), now);
         let step = self.feeder.step(look, &source.history);
         let down = proto::Down {
             update: Some(step.update),
@@ -187,7 +193,7 @@ mod tests {
             source.history.append(truth::apply(&mut source.state, op));
         }
         for revision in 2..=5 {
-            let look = feeder.look(&source.state, Duration::ZERO);
+            let look = feeder.look(Arc::default(), Some(&source.state), Duration::ZERO);
             let update = feeder.step(look, &source.history).update;
             assert!(update.changes.len() <= tuning.longest_revision_bytes);
             assert_eq!(

@@ -5,8 +5,8 @@ use tidewater_wire::{Code, KeyRange, Revision, Status, pb};
 
 use super::{CheckpointError, FORMAT_VERSION, Head, Malformed};
 use crate::{
-    Change, Record, State,
-    coverage::{Coverage, Level},
+    Change, QuietSpans, Record, State,
+    coverage::{Bearings, Coverage, Level},
     range::key_range,
     validate::both_branches,
 };
@@ -18,7 +18,7 @@ const NOT_HELD: Status = Status::constant(
 );
 
 /// Differs between two states of a cluster if their [`State::encode_rules`] do.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct RulesMark {
     /// All but the lives of tokens.
     pub rights: (Vec<u8>, u64, Vec<pb::AlarmMember>, u64),
@@ -34,7 +34,17 @@ impl State {
         }
     }
 
-    pub fn rules_mark(&self) -> RulesMark {
+    pub fn bearings(&self) -> Bearings {
+        Bearings {
+            revision: self.revision,
+            compacted: self.compact_revision(),
+            lease_clock: self.lease_clock(),
+            rules: self.rules_mark(),
+            quiet_spans: self.quiet_spans.clone(),
+        }
+    }
+
+    fn rules_mark(&self) -> RulesMark {
         RulesMark {
             rights: (
                 self.auth.settings.encode_to_vec(),
@@ -73,7 +83,7 @@ impl State {
         self.leases.clock_ms = old.leases.clock_ms;
     }
 
-    pub fn take_quiet_spans(&mut self, spans: crate::QuietSpans) {
+    pub fn take_quiet_spans(&mut self, spans: QuietSpans) {
         self.quiet_spans = spans;
     }
 

@@ -14,7 +14,7 @@ use std::{collections::VecDeque, sync::Arc};
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::Position;
-use tidewater_state::{Auth, Record, State};
+use tidewater_state::{Auth, Record, State, coverage::Bearings};
 use tidewater_wire::LogIndex;
 
 use crate::machine::checkpoint::{
@@ -44,6 +44,7 @@ pub struct AppliedState {
 #[derive(Default)]
 struct Progress {
     index: LogIndex,
+    bearings: Arc<Bearings>,
     work: u64,
     /// The state's hash after each of the latest entries, ending with `index`.
     hashes: VecDeque<u64>,
@@ -72,6 +73,12 @@ impl AppliedState {
     /// The index of the last entry applied.
     pub fn index(&self) -> LogIndex {
         self.progress.lock().index
+    }
+
+    /// That index, and the state's bearings after it.
+    pub fn bearings(&self) -> (LogIndex, Arc<Bearings>) {
+        let progress = self.progress.lock();
+        (progress.index, Arc::clone(&progress.bearings))
     }
 
     /// The replay work of all the entries applied, in reckoned nanoseconds.
@@ -107,8 +114,9 @@ impl AppliedState {
 
     /// Publishes that the next entry has been applied. The caller still holds the lock on `point`.
     pub(super) fn record_entry(&self, point: &Point, state: &State, growth: Growth) {
-        let hash = state.hash();
+        let (hash, bearings) = (state.hash(), Arc::new(state.bearings()));
         let mut progress = self.progress.lock();
+        progress.bearings = bearings;
         (progress.index, progress.work) = (point.position.index, point.work);
         progress.growth = progress.growth.plus(growth);
         progress.fleet_size.note(state.lease_count(), point.work);
@@ -175,6 +183,7 @@ impl Progress {
     fn jump_to(&mut self, point: &Point, state: &State) {
         (self.index, self.work) = (point.position.index, point.work);
         self.growth = Growth::default();
+        self.bearings = Arc::new(state.bearings());
         self.hashes = [state.hash()].into();
         (self.awaited_value, self.needs_snapshot) = (None, false);
     }
