@@ -87,3 +87,9 @@ pub use watch::watches::{Changes, Watch, WatchOptions};
 pub mod mirror {
     pub use crate::watch::mirror::{Mirror, Update, apply, index};
 }
+
+/// The budget for probes and moves, for the drill, whose instances must not be less patient than real ones.
+#[doc(hidden)]
+pub mod budget {
+    pub use crate::routing::patience::{LONGEST_SILENCE, Patience, Traffic};
+}

@@ -16,18 +16,14 @@ use tidewater_client::transport::{
 };
 use tidewater_wire::{Code, Method, Status, errors, frame, healthpb, pb};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Long enough for the kernel to repeat a dropped SYN, and for a queued TLS handshake.
 const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
-const CONNECT_TIMED_OUT: Status = Status::constant(Code::Unavailable, "cannot connect: timed out");
-const SILENT: Status =
+pub const CONNECT_TIMED_OUT: Status =
+    Status::constant(Code::Unavailable, "cannot connect: timed out");
+pub const SILENT: Status =
     Status::constant(Code::Unavailable, "the node did not answer a health check");
-
-/// Whether a dial or a health check got no answer at all.
-pub fn is_silence(failure: &Status) -> bool {
-    failure.is(&CONNECT_TIMED_OUT) || failure.is(&SILENT)
-}
 
 /// Where gRPC's clients begin. A watcher that stops reading is soon felt by the server.
 const STREAM_WINDOW_BYTES: u32 = 64 << 10;
@@ -303,6 +299,20 @@ impl Link {
         Ok(!answer.is_ok_and(|health: healthpb::HealthCheckResponse| {
             health.status() == healthpb::health_check_response::ServingStatus::NotServing
         }))
+    }
+
+    /// Sends a health check, and returns with the next byte, whatever that belongs to.
+    pub async fn sign_of_life(&self) {
+        let byte = self.connection.next_byte();
+        let check = frame::encode(&healthpb::HealthCheckRequest::default());
+        let metadata = self.metadata.lock().clone();
+        // If the connection has closed, so has the call that the caller waits for.
+        let _call = (self.connection).request(Method::HealthCheck, check, &metadata);
+        byte.await;
+    }
+
+    pub fn last_heard(&self) -> Option<Instant> {
+        self.connection.last_heard()
     }
 
     /// Whether a node, Tidewater or etcd, turned the call away for load. A connection that has

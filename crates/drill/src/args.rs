@@ -157,9 +157,9 @@ pub(crate) struct TimingArgs {
     /// How long the nodes stay off [default: blackout: 1; power-cut: 2; late-store: 30]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     outage: Option<Duration>,
-    /// A client leaves a node that takes longer to answer a health check
-    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = nonzero_seconds)]
-    pub patience: Duration,
+    /// A client looks for another node if its own stays silent this long after a health check [default: 0.1 to 3.2, as the libraries do]
+    #[arg(long, value_name = "SECONDS", value_parser = nonzero_seconds)]
+    pub patience: Option<Duration>,
     /// Stop waiting for a fleet this long after its last instance was due
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     pub give_up: Duration,
@@ -421,7 +421,7 @@ impl DrillArgs {
             outage: workload
                 .default_outage()
                 .map_or(Duration::ZERO, |usual| timing.outage.unwrap_or(usual)),
-            patience: timing.patience,
+            patience: timing.patience.map(|it| it.as_secs_f64()),
         };
         if let Some(profile) = &fleet.profile {
             shape = profile.mould(shape, &self.given.choose_prefix());

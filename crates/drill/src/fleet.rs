@@ -63,8 +63,8 @@ pub struct Shape {
     /// From the blip until the nodes start again.
     #[serde(with = "seconds")]
     pub outage: Duration,
-    #[serde(with = "seconds")]
-    pub patience: Duration,
+    /// In seconds, in place of the libraries' own.
+    pub patience: Option<f64>,
 }
 
 impl Shape {

@@ -9,6 +9,7 @@ pub(crate) mod failure;
 pub(crate) mod link;
 pub(crate) mod login;
 pub(crate) mod nodes;
+#[doc(hidden)]
 pub(crate) mod patience;
 pub(crate) mod probe;
 pub(crate) mod retry;

@@ -27,13 +27,13 @@ const REFILLS_PER_LOAN: u32 = 10;
 const HASTY_PER_LOAN: u32 = 8;
 const REFILLS_PER_HASTY: u32 = 2;
 /// A dial that has shown no sign of life for this long has had the whole patience.
-pub(crate) const LONGEST_SILENCE: Duration = MOST.saturating_mul(2);
+pub const LONGEST_SILENCE: Duration = MOST.saturating_mul(2);
 /// While it is late, waits that cost nodes little, and those that cost more, are at most these shares.
 const SHORT_DIVISOR: u32 = 16;
 const LONG_DIVISOR: u32 = 4;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
+pub struct Patience {
     span: Duration,
     /// From 1 to 1.25, so that clients that began to wait together do not act together.
     spread: f64,
@@ -183,7 +183,7 @@ pub(crate) fn longest_pause(ttl: Duration) -> Duration {
 
 /// What has passed on a connection, as one request sees it.
 #[derive(Clone, Copy)]
-pub(crate) struct Traffic {
+pub struct Traffic {
     pub asked: Instant,
     /// The last byte.
     pub heard: Instant,

@@ -202,12 +202,12 @@ impl Connection {
     }
 
     /// When the last byte came.
-    pub(crate) fn last_heard(&self) -> Option<Instant> {
+    pub fn last_heard(&self) -> Option<Instant> {
         self.liveness.last_heard()
     }
 
     /// Waits for a byte that comes after those that have been read by now.
-    pub(crate) fn next_byte(&self) -> impl Future<Output = ()> {
+    pub fn next_byte(&self) -> impl Future<Output = ()> {
         self.liveness.next_byte()
     }
 

@@ -92,7 +92,7 @@ impl Site {
             may_compact: own || args.given.allow_compaction,
             claimed: Cell::new(false),
             keep_data: own || args.given.keep_data,
-            patience: args.timing.patience,
+            patience: args.timing.patience.unwrap_or(Duration::from_secs(1)),
             litter: RefCell::default(),
             kind: if own {
                 Kind::Own {

@@ -17,14 +17,12 @@ use tidewater_wire::pb::request_op::Request;
 use tidewater_wire::pb::response_op::Response;
 use tidewater_wire::{Code, KeyRange, Method, Status, errors, pb};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
 
 use super::campaign::{Place, look};
 use super::channel::Channel;
-use super::instance::{Instance, OVERDUE};
+use super::instance::Instance;
 use super::mirrors::Mirror;
 use super::quick::MISCOUNTED;
-use super::session::UNANSWERED;
 use crate::clock::Moment;
 use crate::evidence::{Stage, StaleRead, View};
 use crate::keys::Topic;
@@ -231,20 +229,16 @@ impl Stream<'_> {
         lease: i64,
         mut due: Moment,
     ) -> Result<Infallible, Status> {
-        let (instance, shape) = (self.instance, &self.instance.world.fleet.shape);
+        let instance = self.instance;
         loop {
             if due > instance.world.clock.now() {
                 instance.world.clock.sleep_until(due).await;
             }
             let sent = instance.world.clock.now();
-            let probing = async {
-                sleep(OVERDUE).await;
-                Box::pin(channel.probe(shape.patience)).await
-            };
             let answer = tokio::select! {
                 biased;
-                answer = timeout(shape.ttl / 3, self.ask(None, lease)) => answer.map_err(|_| UNANSWERED)??,
-                Err(failure) = probing => return Err(failure),
+                answer = self.ask(None, lease) => answer?,
+                Err(failure) = instance.watch_over_renewal(channel) => return Err(failure),
             };
             let ttl = match answer.ttl {
                 ..=0 => return Err(errors::LEASE_NOT_FOUND),

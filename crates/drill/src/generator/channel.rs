@@ -125,12 +125,17 @@ impl Channel {
         }
     }
 
-    /// Fails if the node turns out to be frozen.
-    pub async fn probe(&self, patience: Duration) -> Result<(), Status> {
+    /// As [`Link::probe`].
+    pub async fn probe(&self, patience: Duration) -> Result<bool, Status> {
         match self {
-            Self::One(link) => link.probe(patience).await.map(drop),
-            Self::Rotation { .. } => Ok(()),
+            Self::One(link) => link.probe(patience).await,
+            Self::Rotation { .. } => Ok(true),
         }
+    }
+
+    /// Whether the node has only asked its client to move, over a connection that still works.
+    pub fn is_advice(&self, failure: &Status) -> bool {
+        matches!(self, Self::One(link) if link.was_turned_away(failure))
     }
 
     /// Fails every call in progress, for good.

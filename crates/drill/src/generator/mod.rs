@@ -5,6 +5,7 @@ mod campaign;
 mod channel;
 mod instance;
 mod mirrors;
+mod moving;
 mod persona;
 mod quick;
 mod session;

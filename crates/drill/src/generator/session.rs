@@ -8,16 +8,19 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use tidewater_wire::{Code, Method, Status, errors, frame, pb};
 use tokio::time::sleep;
 
 use super::channel::{CALL_LIMIT, Channel};
-use super::instance::{Instance, OVERDUE};
+use super::instance::Instance;
 use crate::clock::Moment;
 use crate::evidence::Session;
 use crate::requests::{self, STREAM_ENDED};
 use crate::workload::Workload;
 
+/// A renewal whose answer is this late is sent again.
+const OVERDUE: Duration = Duration::from_millis(500);
 const STORM_INTERVAL: Duration = Duration::from_millis(500);
 /// How long etcd's Go client waits before it reopens a stream of renewals.
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
@@ -66,6 +69,7 @@ impl Instance {
         };
         self.evidence.borrow_mut().sessions.push(session);
         self.keys_put.set(0);
+        self.route.refill();
         self.gives_up_at.set(self.world.clock.now() + CALL_LIMIT);
     }
 
@@ -114,15 +118,18 @@ impl Instance {
             .stream(Method::LeaseKeepAlive, true, shape.start.headers())
             .await?;
         let renewal = frame::encode(&pb::LeaseKeepAliveRequest { id: lease });
-        // When each unanswered renewal was due: at most a third of a TTL's worth.
+        // When each unanswered renewal was due.
         let mut unanswered = VecDeque::new();
-        let mut probe = None;
+        let mut vigil = pin!(Fuse::terminated());
         let mut due = clock.now();
         let mut timer = pin!(sleep(Duration::ZERO));
         requests.send_raw(renewal.clone());
         unanswered.push_back(due);
         due = due + OVERDUE;
         loop {
+            if vigil.is_terminated() && !unanswered.is_empty() {
+                vigil.set(self.watch_over_renewal(channel).fuse());
+            }
             timer.as_mut().reset(clock.instant(due));
             tokio::select! {
                 biased;
@@ -133,28 +140,20 @@ impl Instance {
                     };
                     let sent = unanswered.pop_front().ok_or(UNASKED)?;
                     self.renewed(sent, ttl);
-                    probe = None;
+                    vigil.set(Fuse::terminated());
                     if unanswered.is_empty() {
                         due = self.next_renewal(sent, ttl);
                     }
                 }
                 () = &mut timer => {
-                    if let Some(&oldest) = unanswered.front() {
-                        if channel.is_rotation() {
-                            self.check_patience(due)?;
-                        } else if due - oldest >= shape.ttl / 3 {
-                            return Err(UNANSWERED);
-                        }
-                        probe.get_or_insert_with(|| Box::pin(channel.probe(shape.patience)));
+                    if channel.is_rotation() && !unanswered.is_empty() {
+                        self.check_patience(due)?;
                     }
                     requests.send_raw(renewal.clone());
                     unanswered.push_back(due);
                     due = due + OVERDUE;
                 }
-                outcome = async { probe.as_mut().expect("guarded").await }, if probe.is_some() => {
-                    outcome?;
-                    probe = None;
-                }
+                failure = &mut vigil => return failure,
             }
         }
     }
@@ -170,6 +169,7 @@ impl Instance {
     pub fn renewed(&self, sent: Moment, ttl: Duration) {
         self.gives_up_at.set(self.world.clock.now() + ttl);
         self.served.set(true);
+        self.route.refill();
         self.world
             .measures
             .borrow_mut()
