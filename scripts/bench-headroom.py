@@ -111,9 +111,9 @@ class Bench:
         with self.site() as site:
             flags = self.load(site, self.check.instances) + " -once -ramp=3s -lifetime=2m"
             play = site.command(self.gofleet, "play", flags)
-            with subprocess.Popen(play, stdout=subprocess.DEVNULL) as fleet:
+            with subprocess.Popen(play, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as fleet:
                 try:
-                    time.sleep(6)
+                    time.sleep(12)
                     command = site.command(self.tidewater, "profile", f"--interval={PROFILE_S}")
                     (self.out / "fleet.toml").write_bytes(subprocess.check_output(command))
                 finally:

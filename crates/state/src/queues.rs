@@ -30,7 +30,8 @@ impl State {
         let mut has_more = false;
         for record in self.records(&KeyRange::prefix(prefix.clone())) {
             let is_its_lease = |id| id == record.lease() || self.is_renamed(record.lease(), id);
-            let Some((under, _)) = split_name(record).filter(|it| is_its_lease(it.1)) else {
+            let contends = |&(_, id): &_| is_its_lease(id) || is_named_for_attempt(record, id);
+            let Some((under, _)) = split_name(record).filter(contends) else {
                 continue;
             };
             let oldest = found.entry(under).or_default();
@@ -134,6 +135,11 @@ fn split_name(record: &Record) -> Option<(&[u8], LeaseId)> {
         _ => last,
     };
     Some((under, parse_lease(id)?))
+}
+
+/// A join on an Attach stream has no lease yet, so it names its candidacy by a long random number and `-0`.
+fn is_named_for_attempt(record: &Record, name: LeaseId) -> bool {
+    record.key().ends_with(b"-0") && name.0.unsigned_abs() > 1 << 40
 }
 
 /// Whether the last part of the key is its lease in decimal, where hex would differ.
