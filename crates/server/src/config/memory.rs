@@ -1,6 +1,9 @@
 //! How much memory this process may use, and how much of that is for live data.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use rustix::process::{Resource, getrlimit};
 
@@ -53,28 +56,32 @@ fn resident_within(limit: Resource) -> Option<u64> {
     getrlimit(limit).current.map(|mapped| mapped / 3 * 2)
 }
 
-/// `groups` is the text of `/proc/self/cgroup`. Every group above ours limits us too. A container
-/// may see its own group mounted at the top, under a path that then leads nowhere.
-fn group_limit(groups: &str, mounts: &Path) -> Option<u64> {
-    let limit_of = |line: &str| {
+/// The folders of the control groups that limit us. `groups` is the text of `/proc/self/cgroup`. Every
+/// group above ours limits us too. A container may see its own group mounted at the top, under a path
+/// that then leads nowhere.
+pub(crate) fn control_groups(
+    groups: &str,
+    mounts: &Path,
+    controller: &str,
+) -> impl Iterator<Item = PathBuf> {
+    let ours = groups.lines().filter_map(move |line| {
         let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
-        let (mount, files): (_, &[_]) = match controllers {
-            "" => (mounts.to_owned(), &["memory.max", "memory.high"]),
-            "memory" => (mounts.join("memory"), &["memory.limit_in_bytes"]),
-            _ => return None,
+        let mount = match controllers {
+            "" => mounts.to_owned(),
+            _ => mounts.join(controllers.split(',').find(|&it| it == controller)?),
         };
         let folders = Path::new(group.trim_start_matches('/')).ancestors();
-        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
-        let read = |path| {
-            fs::read_to_string(mount.join(path))
-                .ok()?
-                .trim()
-                .parse()
-                .ok()
-        };
-        paths.filter_map(read).min()
-    };
-    groups.lines().filter_map(limit_of).min()
+        Some(folders.map(move |folder| mount.join(folder)))
+    });
+    ours.flatten()
+}
+
+fn group_limit(groups: &str, mounts: &Path) -> Option<u64> {
+    let files = ["memory.max", "memory.high", "memory.limit_in_bytes"];
+    let folders = control_groups(groups, mounts, "memory");
+    let paths = folders.flat_map(|folder| files.map(|file| folder.join(file)));
+    let read = |path| fs::read_to_string(path).ok()?.trim().parse().ok();
+    paths.filter_map(read).min()
 }
 
 #[cfg(test)]

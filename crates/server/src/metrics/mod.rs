@@ -187,6 +187,8 @@ impl Readings {
 
     fn of_process(&mut self, started: SystemTime) {
         self.0.register("process_cpu_seconds", "CPU time used", ConstCounter::new(process::cpu_seconds()));
+        self.0.register("tidewater_cpu_limit_cores", "The cores that the node may use, by its affinity and its control groups", ConstGauge::new(process::cpu_limit()));
+        self.gauge("tidewater_memory_limit_bytes", "The memory that the node may use", crate::config::memory::available());
         self.counter("tidewater_log_lines_dropped", "Log lines that an output did not take", logging::dropped_lines());
         for (name, help, value) in [
             ("process_start_time_seconds", "When the node started", started.duration_since(SystemTime::UNIX_EPOCH).ok().map(|since| since.as_secs())),
