@@ -155,6 +155,7 @@ impl Listing {
                 pace: self.pace,
                 delay: Duration::from_millis(self.queue_delay_ms.into()),
                 fitness: self.fitness(),
+                ..Reading::default()
             },
             is_stopped: self.is_stopped(),
         }

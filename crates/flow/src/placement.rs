@@ -6,7 +6,8 @@
 //! | The node | Moves |
 //! |---|---|
 //! | Has a longer wait than the others, at its own pace | The clients in line that make it longer |
-//! | Is calm, and has long had more than its share | A few sessions a second, while that helps |
+//! | Answers later than most | Newcomers: it [defers](Placer::deference) to the others |
+//! | Has long had more sessions than the others, or than it can serve in time | A few a second, while that helps |
 //! | Is [stopped](Stance::Stopped) or [cut off](Stance::CutOff) | Everyone whom it can |
 //!
 //! A node cannot see whether a client knows another. So it only asks, and serves whoever stays. A
@@ -38,8 +39,6 @@ const REST: Duration = Duration::from_secs(20);
 /// brings its watches to resume, which costs about half as much as a start.
 const INTAKE: f64 = 0.05;
 const LEAST_INTAKE: f64 = 128.0;
-/// The part of its sessions that a well node may move in a second, only to even them out.
-const TRICKLE: f64 = 0.01;
 
 /// How well a node serves the clients that it has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,8 +58,10 @@ pub struct Reading {
     pub waiting: u32,
     /// Starts a second. That is all that it can do only while some are waiting.
     pub pace: u32,
-    /// What its queues have lately added to a write.
+    /// What its queues have lately added to a call.
     pub delay: Duration,
+    /// The part of that which is apply's, and which fewer clients would not cure. Other nodes are not told.
+    pub lag: Duration,
     pub fitness: Fitness,
 }
 
@@ -87,6 +88,7 @@ pub struct Placer {
     from_line: u32,
     from_sessions: f64,
     evening: Option<Evening>,
+    deference: Duration,
     /// When a careful newcomer may next be served without being asked to leave.
     next_exemption: Instant,
     /// Every client that has been asked to move.
@@ -97,17 +99,13 @@ pub struct Placer {
 #[derive(Clone, Copy, Debug)]
 struct Evening {
     since: Instant,
+    is_overloaded: bool,
     first_lack: f64,
     fewest_others: usize,
     moved: u32,
 }
 
 impl Reading {
-    /// A node's share of the sessions falls as its queues grow.
-    fn weight(&self) -> f64 {
-        1.0 / (1.0 + self.delay.div_duration_f64(Tuning::DEFAULT.crowded))
-    }
-
     fn intake(&self) -> f64 {
         LEAST_INTAKE + INTAKE * f64::from(self.sessions)
     }
@@ -132,23 +130,33 @@ impl Outlook {
         waiting / paces.sum::<f64>()
     }
 
-    fn sessions(&self) -> f64 {
-        self.open().map(|it| f64::from(it.sessions)).sum()
+    /// A node is slow if its delay is a margin beyond the median of the others'. So they cannot all be.
+    /// Nor is any once the quick ones are overfull, since their trouble would come all at once.
+    fn bearable_delay(&self) -> Duration {
+        let mut others = Vec::from_iter(self.open_others());
+        others.sort_unstable_by_key(|it| it.delay);
+        let quick = &others[..others.len().div_ceil(2)];
+        let (mean, of_quick) = (
+            mean_sessions(self.open()),
+            mean_sessions(quick.iter().copied()),
+        );
+        match quick.last() {
+            Some(it) if !permits::is_overfull(of_quick as u32, mean as u32) => {
+                it.delay.mul_f64(1.0 + MARGIN) + Tuning::DEFAULT.crowded
+            }
+            _ => Duration::MAX,
+        }
     }
 
-    /// Gives a node's share of the sessions.
-    fn shares(&self) -> impl Fn(&Reading) -> f64 {
-        let per_weight = self.sessions() / self.open().map(Reading::weight).sum::<f64>();
-        move |it| it.weight() * per_weight
+    /// Those among which sessions are evened out. A slow node is sent none, however few it has.
+    fn sharers(&self, bearable: Duration) -> impl Iterator<Item = &Reading> + Clone {
+        (self.open_others().filter(move |it| it.delay <= bearable)).chain([&self.own.reading])
     }
+}
 
-    /// The part of all sessions that the nodes below their shares lack. It stays as it is while a fleet
-    /// grows or shrinks, or moves between nodes that have too many.
-    fn lack(&self) -> f64 {
-        let share = self.shares();
-        let lacks = (self.open()).map(|it| (share(it) - f64::from(it.sessions)).max(0.0));
-        lacks.sum::<f64>() / self.sessions().max(1.0)
-    }
+fn mean_sessions<'a>(nodes: impl Iterator<Item = &'a Reading> + Clone) -> f64 {
+    let count = nodes.clone().count().max(1);
+    nodes.map(|it| f64::from(it.sessions)).sum::<f64>() / count as f64
 }
 
 /// The line that a node with this reading gets through in `seconds`.
@@ -164,6 +172,7 @@ impl Placer {
             from_line: 0,
             from_sessions: 0.0,
             evening: None,
+            deference: Duration::ZERO,
             next_exemption: now,
             moved: 0,
         }
@@ -175,8 +184,12 @@ impl Placer {
         let passed = (now - std::mem::replace(&mut self.stepped, now)).as_secs_f64();
         let even_wait = outlook.even_wait();
         let longest_wait = even_wait * (1.0 + MARGIN) + SHORT_WAIT.as_secs_f64();
-        let has_room =
-            |it: &&Reading| it.fitness < Fitness::Sick && it.waiting <= line_for(it, longest_wait);
+        let bearable = outlook.bearable_delay();
+        let has_room = |it: &&Reading| {
+            it.fitness < Fitness::Sick
+                && it.delay <= bearable
+                && it.waiting <= line_for(it, longest_wait)
+        };
         let room: f64 = (outlook.open_others().filter(has_room).map(Reading::intake)).sum();
         let givers = (outlook.others.iter()).filter(|it| it.is_stopped || !has_room(&&it.reading));
         let rate = (room / (1 + givers.count()) as f64).max(match is_out_of_touch {
@@ -192,18 +205,33 @@ impl Placer {
             false => 0,
         };
 
-        let is_calm = |it: &Reading| it.waiting < FEW && it.fitness == Fitness::Well;
-        let calm_others = outlook.open_others().filter(|it| is_calm(it)).count();
+        // The same holds for a delay that rises everywhere.
+        let excess = own.delay.min(listed.delay).div_duration_f64(bearable) - 1.0;
+        self.deference = (Tuning::DEFAULT.longest_greeting).mul_f64(excess.clamp(0.0, 1.0));
+        if self.deference.as_secs_f64() > even_wait {
+            self.from_line = own.waiting.max(self.moves as u32);
+        }
+
+        // A running client's move costs its lists. So it stays where its calls are answered in time.
+        let in_time = bearable.max(Tuning::DEFAULT.quiet);
+        let overload =
+            (own.delay.saturating_sub(own.lag).min(listed.delay)).div_duration_f64(in_time) - 1.0;
+        let has_no_line =
+            |it: &Reading| it.waiting < line_for(it, SHORT_WAIT.as_secs_f64()).max(FEW);
+        let is_calm = |it: &&Reading| has_no_line(it) && it.fitness == Fitness::Well;
         let may_even_out = !is_out_of_touch
             && !outlook.own.is_stopped
-            && own.waiting < FEW
-            && calm_others * 2 > outlook.open_others().count();
-        let part = match own.fitness {
-            Fitness::Well => TRICKLE,
-            _ => INTAKE,
+            && (overload > 0.0 || has_no_line(&own))
+            && outlook.open_others().filter(is_calm).count() * 2 > outlook.open_others().count();
+        let urgency = match own.fitness {
+            Fitness::Well => overload.clamp(MARGIN, 1.0),
+            _ => 1.0,
         };
-        let rate = (part * f64::from(own.sessions)).ceil();
-        self.from_sessions = match self.has_too_many(now, outlook) && may_even_out {
+        let rate = (INTAKE * urgency * f64::from(own.sessions))
+            .round()
+            .max(1.0);
+        let has_too_many = self.has_too_many(now, outlook, bearable, overload > 0.0);
+        self.from_sessions = match has_too_many && may_even_out {
             true => (self.from_sessions + rate * passed).min(rate),
             false => 0.0,
         };
@@ -211,18 +239,37 @@ impl Placer {
 
     /// Whether sessions should move to even the nodes out. Clients that know no other node come back, so
     /// beyond a first trial, only what the emptier nodes gain pays for more moves.
-    fn has_too_many(&mut self, now: Instant, outlook: &Outlook) -> bool {
-        let (own, lack) = (&outlook.own.reading, outlook.lack());
-        let (sessions, share) = (f64::from(own.sessions), outlook.shares()(own));
+    fn has_too_many(
+        &mut self,
+        now: Instant,
+        outlook: &Outlook,
+        bearable: Duration,
+        is_overloaded: bool,
+    ) -> bool {
+        let (sharers, sessions) = (
+            outlook.sharers(bearable),
+            f64::from(outlook.own.reading.sessions),
+        );
+        let mean = mean_sessions(sharers.clone());
+        let all = (mean * sharers.clone().count() as f64).max(1.0);
+        // The part of all sessions that is in the wrong place. It stays as it is while a fleet grows or
+        // shrinks, or moves between nodes that have too many.
+        let lacks = sharers.map(|it| (mean - f64::from(it.sessions)).max(0.0));
+        let (share, lack) = match is_overloaded {
+            true => (0.0, sessions / all),
+            false => (mean, lacks.sum::<f64>() / all),
+        };
         let exceeds = |margin: f64| sessions > share * (1.0 + margin) + f64::from(FEW);
         let others = outlook.open_others().count();
         let goes_on = |it: &Evening| {
             exceeds(if it.moved > 0 { MARGIN / 2.0 } else { MARGIN })
+                && it.is_overloaded == is_overloaded
                 && others <= it.fewest_others
                 && lack <= it.first_lack * (1.0 + MARGIN)
         };
         let fresh = exceeds(MARGIN).then_some(Evening {
             since: now,
+            is_overloaded,
             first_lack: lack,
             fewest_others: others,
             moved: 0,
@@ -230,10 +277,16 @@ impl Placer {
         self.evening = self.evening.filter(goes_on).or(fresh);
         self.evening.as_mut().is_some_and(|it| {
             it.fewest_others = others;
-            let gain = (it.first_lack - lack).max(0.0) * outlook.sessions();
+            let gain = (it.first_lack - lack).max(0.0) * all;
             let earned = sessions * MARGIN / 2.0 + gain / MARGIN;
             now >= it.since + SETTLED && f64::from(it.moved) < earned
         })
+    }
+
+    /// How long a newcomer should wait before it joins the line. gRPC's libraries have dialled other nodes
+    /// too, and start on those meanwhile. Tidewater's knock, and are sent on. Any other is only late.
+    pub fn deference(&self) -> Duration {
+        self.deference
     }
 
     /// Whether one more client may be asked to move. It is counted if so, here and below.

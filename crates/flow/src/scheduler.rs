@@ -30,6 +30,8 @@ pub struct Scheduler<C, D> {
     ticked: Instant,
     /// The part of its time in which the shard has lately had work.
     busy: f64,
+    delay: Duration,
+    lag: Duration,
     /// When the last turns were given, unless the scheduler has rested since.
     pass_began: Option<Instant>,
 }
@@ -47,6 +49,11 @@ pub enum Turn<C, D> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gauges {
     pub shard_delay: Duration,
+    /// What the three queues have lately added to a call, on average. A host that takes the CPU away in
+    /// slices shows only here: between two of them the shard is on time, so no queue stands.
+    pub delay: Duration,
+    /// The part of that which is apply's.
+    pub lag: Duration,
     pub busy: f64,
     pub brief_hold: Duration,
     pub long_hold: Duration,
@@ -72,6 +79,8 @@ impl<C: Clone, D> Scheduler<C, D> {
             lateness: StandingDelay::new(tuning),
             ticked: now,
             busy: 0.0,
+            delay: Duration::ZERO,
+            lag: Duration::ZERO,
             pass_began: None,
         }
     }
@@ -91,7 +100,17 @@ impl<C: Clone, D> Scheduler<C, D> {
         busy: Duration,
         is_busy: impl Fn(&C) -> bool,
     ) {
-        self.lateness.observe(now - self.tick_due(), now);
+        let lateness = now - self.tick_due();
+        self.lateness.observe(lateness, now);
+        // Each tick has one vote however late it is, so that one stall is soon forgotten.
+        let (kept, most) = (
+            self.tuning.fading(self.tuning.tick),
+            self.tuning.stale_after,
+        );
+        let mean =
+            |old: Duration, new: Duration| old.mul_f64(kept) + new.min(most).mul_f64(1.0 - kept);
+        self.delay = mean(self.delay, lateness + link + apply_lag);
+        self.lag = mean(self.lag, apply_lag);
         let delays = Delays {
             link,
             shard: self.lateness.get(now),
@@ -139,6 +158,8 @@ impl<C: Clone, D> Scheduler<C, D> {
     pub fn gauges(&self, now: Instant) -> Gauges {
         Gauges {
             shard_delay: self.lateness.get(now),
+            delay: self.delay,
+            lag: self.lag,
             busy: self.busy,
             brief_hold: self.deliveries.hold(Wait::Brief),
             long_hold: self.deliveries.hold(Wait::Long),

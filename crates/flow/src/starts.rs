@@ -6,8 +6,7 @@
 //! then slows admission by itself. Nobody is refused.
 //!
 //! gRPC's libraries dial every endpoint, and call on those that have sent their HTTP/2 settings, the
-//! *greeting*. So the first node with room starts the instance, and a long line holds up nobody. A node
-//! that is slower than can be borne lets such a client wait a little, so that a quicker one gets it.
+//! *greeting*. So the first node with room starts the instance, and a long line holds up nobody.
 //!
 //! A live session must not wait behind newcomers, and only Tidewater's libraries say before the
 //! handshake whether they have one. Any other client that has waited for [`Tuning::longest_greeting`] gets
@@ -85,6 +84,9 @@ struct Slot<T> {
     client: T,
     since: Instant,
     has_called: bool,
+    /// It only resumes here what it began elsewhere. That is one round of calls, so it needs no time to
+    /// think of the next. Waiting for that would make a dead node's sessions hold up newcomers on an idle one.
+    has_begun: bool,
     /// Counts ticks, not time: a shard that is late has not read what its clients sent.
     quiet: Duration,
 }
@@ -95,6 +97,7 @@ impl<T: Clone> Slot<T> {
             client: client.clone(),
             since,
             has_called: false,
+            has_begun: false,
             quiet: Duration::ZERO,
         }
     }
@@ -147,6 +150,13 @@ impl<T: Clone> Starts<T> {
         self.hearings.retain(|slot| !is_it(&slot.client));
         if let Some(slot) = self.starting.iter_mut().find(|slot| is_it(&slot.client)) {
             slot.quiet = Duration::ZERO;
+        }
+    }
+
+    /// A client's first call has shown that it has a session.
+    pub fn note_begun(&mut self, is_it: impl Fn(&T) -> bool) {
+        if let Some(slot) = self.starting.iter_mut().find(|slot| is_it(&slot.client)) {
+            slot.has_begun = true;
         }
     }
 
@@ -223,6 +233,10 @@ impl<T: Clone> Starts<T> {
             if is_busy(&slot.client) {
                 (slot.has_called, slot.quiet) = (true, Duration::ZERO);
             }
+            let quiet = match slot.has_begun && slot.has_called {
+                true => tuning.tick + 2 * delays.link,
+                false => quiet,
+            };
             let goes_on = slot.quiet < quiet && now - slot.since < tuning.longest_start;
             if !goes_on && !slot.has_called {
                 self.lapsed.push(slot.client.clone());
@@ -252,29 +266,21 @@ impl<T: Clone> Starts<T> {
         if self.starting.len() >= self.window() {
             return None;
         }
-        let deference = self.window.deference();
         let [unknown, new, begun, ..] = &mut self.lines;
-        let client = match (
-            unknown.first().filter(|it| it.age(now) >= deference),
-            new.first(),
-        ) {
-            _ if begun.len() > 0 => begun.serve(Duration::MAX, now),
+        let has_begun = begun.len() > 0;
+        let client = match (unknown.first(), new.first()) {
+            _ if has_begun => begun.serve(Duration::MAX, now),
             // Those that are passed over will have a hearing, so a flood need not make everyone late.
             (Some(first), other) if other.is_none_or(|other| first.ticket < other.ticket) => {
-                let is_prompt = deference.is_zero();
-                unknown.serve(
-                    if is_prompt {
-                        self.tuning.patience
-                    } else {
-                        Duration::MAX
-                    },
-                    now,
-                )
+                unknown.serve(self.tuning.patience, now)
             }
             _ => new.serve(Duration::MAX, now),
         }?;
         self.recent += 1.0;
-        self.starting.push(Slot::new(&client, now));
+        self.starting.push(Slot {
+            has_begun,
+            ..Slot::new(&client, now)
+        });
         Some(client)
     }
 

@@ -25,7 +25,7 @@ use rustix::{
 #[cfg(target_os = "linux")]
 pub use subvolume::btrfs_subvolume;
 #[cfg(target_os = "linux")]
-pub use tcp::{tcp_info, tcp_packets};
+pub use tcp::{set_keepalive, tcp_info, tcp_packets};
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const COUNTS_SUSPEND: ClockId = ClockId::Boottime;

@@ -29,6 +29,18 @@ pub fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
     }
 }
 
+/// Whether the kernel probes a silent peer. It does nothing if the descriptor is no socket.
+#[allow(unsafe_code, reason = "the caller has only the descriptor's number")]
+pub fn set_keepalive(socket: RawFd, is_on: bool) {
+    let value = libc::c_int::from(is_on);
+    let (at, len) = (
+        (&raw const value).cast(),
+        size_of_val(&value) as libc::socklen_t,
+    );
+    // SAFETY: the kernel only reads `len` bytes of `value`.
+    unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_KEEPALIVE, at, len) };
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::{TcpListener, TcpStream};

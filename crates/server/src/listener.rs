@@ -18,7 +18,7 @@ pub(crate) const BACKLOG: i32 = 65_535;
 /// Unsent bytes that the kernel holds for one connection, so that thousands of dead ones cost
 /// little. Bytes in flight do not count, so a fast link is not slowed.
 const UNSENT_BYTES: u32 = 64 << 10;
-/// Finds dead HTTP/1 clients that are sent nothing, and cannot be pinged. `TCP_USER_TIMEOUT` would
+/// Finds dead clients that are sent nothing, and are not pinged. `TCP_USER_TIMEOUT` would
 /// also end a live one that pauses its reading, which is for the memory budget to judge.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(15))
@@ -48,6 +48,9 @@ impl Listener {
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
         socket.set_tcp_keepalive(&KEEPALIVE)?;
+        // Each connection turns it on once it needs it. For those in a long line it would fill the link,
+        // and end the ones whose probes are lost.
+        socket.set_keepalive(false)?;
         // A renewal's answer is one packet. If TCP doubled its wait each time that it was lost, five
         // losses would cost the session. Linux keeps the wait even only once slow start is over, which
         // under BBR it never is for a quiet connection. Reno is the one algorithm that is always allowed.

@@ -20,6 +20,7 @@ use tidewater_flow::{
     Scheduler, Ticket, Tuning, Turn,
     freshness::Slack,
     memory::{Account, Budget, Held, Purse},
+    placement::{Counts, Outlook},
     starts::{Place, Waiting},
 };
 
@@ -33,6 +34,7 @@ use crate::{
 
 const ACCEPT: Duration = Duration::from_micros(40);
 const STRANGERS_PATIENCE: Duration = Duration::from_secs(10);
+const LISTINGS_EVERY: Duration = Duration::from_millis(500);
 const INSTANCES_PER_HOST: u32 = 3;
 const TEARDOWN: Duration = Duration::from_micros(100);
 /// A socket write, with the task that makes it.
@@ -174,25 +176,54 @@ impl World {
         connection
     }
 
+    /// Only the deference is played: no client here takes advice to move.
+    pub fn compare(&mut self, node: usize) {
+        let now = self.instant();
+        let shards = self.shards.iter().filter(|it| it.node == node);
+        let counts =
+            (shards.map(|it| it.scheduler.gauges(now))).fold(Counts::default(), Counts::with_shard);
+        let others = (self.nodes.iter().enumerate()).filter(|&(n, it)| n != node && !it.is_dead);
+        let outlook = Outlook {
+            own: self.nodes[node].listed,
+            others: others.map(|(_, it)| it.listed).collect(),
+        };
+        let node = &mut self.nodes[node];
+        let reading = node.meter.read(now, counts);
+        node.placer.step(now, reading, &outlook, false);
+        if (self.now.as_millis()).is_multiple_of(LISTINGS_EVERY.as_millis()) {
+            node.listed.reading = reading;
+        }
+    }
+
     pub fn accept(&mut self, id: usize) {
         let (now, shard) = (self.instant(), self.connections[id].shard);
         self.compute(shard, ACCEPT);
         let connection = &mut self.connections[id];
-        if connection.is_closed {
-            return;
+        let starts = &mut self.shards[shard].scheduler.starts;
+        connection.place = Some(starts.place(connection.address(), now));
+        let deference = self.nodes[self.node_of(id)].placer.deference();
+        match self.policy.defers && self.brings(id) != Waiting::Pressing && !deference.is_zero() {
+            true => self.at(self.now + deference, Event::Join(id)),
+            false => self.join(id),
         }
-        let waiting = match self.instances[connection.instance].has_session() {
+    }
+
+    fn brings(&self, id: usize) -> Waiting {
+        match self.instances[self.connections[id].instance].has_session() {
             _ if self.policy.entrance => Waiting::Pressing,
             _ if !self.setting.client.says_what_it_brings() => Waiting::Unknown,
             true if self.policy.begun_go_first => Waiting::Pressing,
             _ => Waiting::New,
-        };
-        let starts = &mut self.shards[shard].scheduler.starts;
-        let place = *connection
-            .place
-            .insert(starts.place(connection.address(), now));
-        starts.join(place, waiting, Caller::Instance(id));
-        self.wake(shard);
+        }
+    }
+
+    pub fn join(&mut self, id: usize) {
+        let (waiting, connection) = (self.brings(id), &self.connections[id]);
+        if let Some(place) = connection.place.filter(|_| !connection.is_closed) {
+            let shard = connection.shard;
+            (self.shards[shard].scheduler.starts).join(place, waiting, Caller::Instance(id));
+            self.wake(shard);
+        }
     }
 
     pub fn drop_stranger(&mut self, shard: usize, place: Place) {

@@ -1,8 +1,13 @@
 //! A machine's queues, and what it costs to pass through them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tidewater_flow::{Tuning, delay::StandingDelay, starts::Packets};
+use tidewater_flow::{
+    Tuning,
+    delay::StandingDelay,
+    placement::{Meter, Neighbour, Placer},
+    starts::Packets,
+};
 
 use crate::world::{BEAT, World};
 
@@ -33,7 +38,6 @@ impl Queue {
     }
 }
 
-#[derive(Default)]
 pub struct Node {
     speed: f64,
     pub is_dead: bool,
@@ -47,14 +51,27 @@ pub struct Node {
     utilization: f64,
     /// What a packet now waits for the network's thread.
     contention: Duration,
+    pub meter: Meter,
+    pub placer: Placer,
+    /// What the others have last heard of it.
+    pub listed: Neighbour,
 }
 
 impl Node {
-    pub fn new(speed: f64, tuning: Tuning) -> Self {
+    pub fn new(speed: f64, tuning: Tuning, now: Instant) -> Self {
         Self {
             speed,
             link_delay: StandingDelay::new(tuning),
-            ..Self::default()
+            is_dead: false,
+            is_silent: false,
+            link: Queue::default(),
+            apply: Queue::default(),
+            worked: Duration::ZERO,
+            utilization: 0.0,
+            contention: Duration::ZERO,
+            meter: Meter::new(now),
+            placer: Placer::new(now),
+            listed: Neighbour::default(),
         }
     }
 }

@@ -86,9 +86,7 @@ pub fn ablations() -> Vec<Variant> {
         variant("without patience", WIDE_HANDSHAKE_FLOOD, |it| {
             it.flow.patience = FOR_EVER
         }),
-        variant("without apply's delay", LAGGING_NODE, |it| {
-            it.flow.crowded_work = FOR_EVER
-        }),
+        variant("without deference", LAGGING_NODE, |it| it.defers = false),
         variant("without spaced teardown", QUIET_BLIP, |it| {
             it.flow.teardown_spacing = Duration::ZERO
         }),

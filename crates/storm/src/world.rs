@@ -36,6 +36,7 @@ pub enum Event {
     Call(Call, Stage),
     /// These name a connection.
     Accept(usize),
+    Join(usize),
     Handshaken(usize),
     ReplyLeft(usize),
     Owed(usize, Topic),
@@ -120,7 +121,7 @@ impl World {
                 .collect(),
             nodes: setting
                 .speeds
-                .map(|speed| Node::new(speed, policy.flow))
+                .map(|speed| Node::new(speed, policy.flow, epoch))
                 .into(),
             replicas: (0..setting.flooding_replicas)
                 .map(|_| Replica::new(&setting, policy.credit, epoch))
@@ -154,12 +155,14 @@ impl World {
             Event::Beat => {
                 self.recent_starts *= 1.0 - BEAT.div_duration_f64(SECOND);
                 (0..NODES).for_each(|node| self.ping(node));
+                (0..NODES).for_each(|node| self.compare(node));
                 (0..self.shards.len()).for_each(|shard| self.let_strangers_dial(shard));
                 self.at(self.now + BEAT, Event::Beat);
             }
             Event::Client(instance, act) => self.act(instance, act),
             Event::Call(call, stage) => self.advance(call, stage),
             Event::Accept(connection) => self.accept(connection),
+            Event::Join(connection) => self.join(connection),
             Event::Handshaken(connection) => self.handshaken(connection),
             Event::StrangerTimeout(shard, place) => self.drop_stranger(shard, place),
             Event::Owed(connection, topic) => self.event_came(connection, topic),

@@ -3,13 +3,11 @@
 use std::time::{Duration, Instant};
 
 use super::{FEW, Fitness, REST, Reading, SETTLED, SHORT_WAIT};
-use crate::Tuning;
+use crate::{Gauges, Tuning};
 
 /// A node is sick if it repeats this part of its packets to the average live client, and strained from
 /// half of that.
 const SICK_LOSS: f64 = 0.1;
-/// A write passes through its own node's link, and twice more through the leader's.
-const LEADERS_TRIPS: u32 = 3;
 
 /// The node as it is now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,12 +16,24 @@ pub struct Counts {
     pub waiting: u32,
     /// All the clients that it has ever started.
     pub started: u64,
-    /// The standing delays.
-    pub link: Duration,
-    pub shard: Duration,
-    pub leads: bool,
+    /// That of its slowest shard.
+    pub delay: Duration,
+    pub lag: Duration,
     /// It has stopped for its lost packets.
     pub is_stopped: bool,
+}
+
+impl Counts {
+    #[must_use]
+    pub fn with_shard(self, shard: Gauges) -> Self {
+        Self {
+            waiting: self.waiting + shard.waiting as u32,
+            started: self.started + shard.started,
+            delay: self.delay.max(shard.delay),
+            lag: self.lag.max(shard.lag),
+            ..self
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -31,7 +41,6 @@ pub struct Meter {
     read_at: Instant,
     started: u64,
     pace: f64,
-    delay: Duration,
     /// The clients whose losses were noted, and the sum of the parts that they lost. Both fade.
     witnesses: f64,
     lost: f64,
@@ -50,7 +59,6 @@ impl Meter {
             read_at: now,
             started: 0,
             pace: 0.0,
-            delay: Duration::ZERO,
             witnesses: 0.0,
             lost: 0.0,
             lossy_since: None,
@@ -75,12 +83,9 @@ impl Meter {
         self.started = counts.started;
         self.pace = self.pace * kept + started as f64 * kept.sqrt() / memory.as_secs_f64();
 
-        let delay = counts.shard + counts.link * if counts.leads { LEADERS_TRIPS } else { 1 };
-        let lasting = (-passed.div_duration_f64(SETTLED)).exp();
-        self.delay = self.delay.mul_f64(lasting) + delay.min(SHORT_WAIT).mul_f64(1.0 - lasting);
-
         let fitness = self.judge(now, counts.is_stopped);
         // A node with few clients must remember them for longer.
+        let lasting = (-passed.div_duration_f64(SETTLED)).exp();
         let kept = (f64::from(FEW) / self.witnesses).clamp(kept.min(lasting), lasting);
         self.witnesses *= kept;
         self.lost *= kept;
@@ -88,7 +93,8 @@ impl Meter {
             sessions: counts.sessions,
             waiting: counts.waiting,
             pace: self.pace.round() as u32,
-            delay: self.delay,
+            delay: counts.delay,
+            lag: counts.lag,
             fitness,
         }
     }

@@ -51,8 +51,12 @@ impl Cluster {
 
     /// So many clients come to each node in a second. Returns how many moved.
     fn run(&mut self, seconds: u32, arrivals: u32) -> usize {
+        self.run_steps(seconds * 10, arrivals)
+    }
+
+    fn run_steps(&mut self, steps: u32, arrivals: u32) -> usize {
         let before = self.moved;
-        for _ in 0..seconds * 10 {
+        for _ in 0..steps {
             (self.now, self.steps) = (self.now + STEP, self.steps + 1);
             if self.steps.is_multiple_of(5) {
                 self.listed.clone_from(&self.nodes);
@@ -72,7 +76,7 @@ impl Cluster {
         let it = &mut self.nodes[node];
         it.waiting = (it.waiting + arrivals / 10).saturating_sub(it.pace / 10);
         self.placers[node].step(self.now, *it, &Outlook { own, others }, false);
-        while self.placers[node].shortens_line() {
+        while self.nodes[node].waiting > 0 && self.placers[node].shortens_line() {
             let to = self.destination(node);
             self.nodes[node].waiting -= 1;
             self.nodes[to].waiting += 1;
@@ -166,21 +170,102 @@ fn sessions_are_not_evened_out_among_strained_nodes() {
     assert_eq!(cluster.run(60, 0), 0);
 }
 
+fn with_delays(millis: &[u64]) -> Cluster {
+    Cluster::new(millis.iter().map(|&millis| Reading {
+        sessions: 8000,
+        delay: Duration::from_millis(millis),
+        ..Reading::default()
+    }))
+}
+
 #[test]
-fn the_leader_carries_the_fewest_sessions_only_while_links_queue() {
-    for (link_ms, most) in [(0, 8000), (15, 5500)] {
-        let mut cluster = Cluster::with_sessions(&[8000; 5]);
-        for (index, node) in cluster.nodes.iter_mut().enumerate() {
-            let counts = Counts {
-                link: Duration::from_millis(link_ms),
-                leads: index == 0,
-                ..Counts::default()
-            };
-            node.delay = (Meter::new(cluster.now).read(cluster.now + 4 * SETTLED, counts)).delay;
-        }
-        assert_eq!(cluster.run(120, 0) > 0, link_ms > 0);
-        assert!(cluster.nodes[0].sessions <= most, "{:?}", cluster.nodes);
+fn only_a_node_that_is_slower_than_most_defers_and_sends_knockers_on() {
+    for (delays, expected_ms) in [
+        (&[15, 0, 0][..], 0),
+        (&[30, 0, 0], 900),
+        (&[500, 30, 30, 30, 500], 1800),
+        (&[500, 450, 450, 0, 450], 0),
+        (&[500], 0),
+    ] {
+        let mut cluster = with_delays(delays);
+        let neighbour = |&reading| Neighbour {
+            reading,
+            is_stopped: false,
+        };
+        let mut others = Vec::from_iter(cluster.nodes.iter().map(neighbour));
+        let (own, placer) = (others.remove(0), &mut cluster.placers[0]);
+        placer.step(cluster.now, own.reading, &Outlook { own, others }, false);
+        assert_eq!(placer.deference().as_millis(), expected_ms, "{delays:?}");
+        assert_eq!(
+            placer.passes_on_knock(Plan::open(cluster.now)),
+            expected_ms > 0
+        );
     }
+}
+
+#[test]
+fn a_delay_that_the_others_have_yet_to_report_defers_nobody() {
+    let mut cluster = with_delays(&[500; 3]);
+    cluster.step(0, 0);
+    assert_eq!(cluster.placers[0].deference(), Duration::ZERO);
+}
+
+impl Cluster {
+    /// Each session adds so many microseconds to its node's delay. Returns how many moved.
+    fn run_with_costs(&mut self, seconds: u32, costs: impl Fn(usize) -> u64) -> usize {
+        let each_second = (0..seconds).map(|_| {
+            for (index, node) in self.nodes.iter_mut().enumerate() {
+                node.delay = node.lag + Duration::from_micros(costs(index)) * node.sessions;
+            }
+            self.run(1, 0)
+        });
+        each_second.sum()
+    }
+}
+
+#[test]
+fn a_starved_node_soon_carries_what_it_can_serve_in_time_and_then_nobody_moves() {
+    let mut cluster = with_delays(&[0; 5]);
+    let costs = |node| if node == 0 { 25 } else { 1 };
+    cluster.run_with_costs(25, costs);
+    assert!(cluster.nodes[0].sessions < 5500, "{:?}", cluster.nodes);
+    cluster.run_with_costs(60, costs);
+    assert!(
+        (3500..=4000).contains(&cluster.nodes[0].sessions),
+        "{:?}",
+        cluster.nodes
+    );
+    assert_eq!(cluster.run_with_costs(600, costs), 0);
+}
+
+#[test]
+fn sixty_unequal_nodes_that_serve_in_time_move_no_session_however_their_sources_lag() {
+    let mut cluster = with_delays(&[0; 60]);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.lag = Duration::from_millis([0, 10, 120, 1000, 1500][index % 5]);
+    }
+    assert_eq!(cluster.run_with_costs(60, |node| 1 + node as u64 / 6), 0);
+}
+
+#[test]
+fn slow_nodes_leave_newcomers_to_the_others_only_until_those_are_overfull() {
+    let mut cluster = with_delays(&[[1000, 0, 1000, 0, 0]; 12].concat());
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|it| (it.sessions, it.lag) = (0, it.delay));
+    for _ in 0..300 {
+        cluster.run_steps(1, 0);
+        for _ in 0..1333 {
+            let mut node = cluster.destination(0);
+            while !cluster.placers[node].deference().is_zero() {
+                node = cluster.destination(0);
+            }
+            cluster.nodes[node].sessions += 1;
+        }
+    }
+    let most = cluster.nodes.iter().map(|it| it.sessions).max();
+    assert!((9000..9500).contains(&most.unwrap()), "{most:?}");
 }
 
 #[test]

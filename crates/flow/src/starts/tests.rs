@@ -172,17 +172,30 @@ fn a_shard_that_is_late_takes_nobody_for_quiet() {
 }
 
 #[test]
-fn a_slow_node_leaves_to_others_only_those_with_a_choice_and_a_hiccup_does_not_count() {
-    let mut shard = Shard::new();
-    shard.tick(link(5000), false);
-    shard.join(0, Waiting::Unknown);
-    assert_eq!(shard.admit(), [0]);
-    shard.run(5 * SECOND, link(45), false);
-    shard.join(1, Waiting::Unknown);
-    shard.join(2, Waiting::New);
-    assert_eq!(shard.admit(), [2]);
-    assert_eq!(shard.run(800 * MS, link(45), false), 0);
-    assert_eq!(shard.run(200 * MS, link(45), false), 1);
+fn a_late_apply_holds_the_window_at_its_usual_size() {
+    let mut shard = Shard::with_line(5000, Waiting::New);
+    let delays = Delays {
+        apply: SECOND,
+        ..Delays::default()
+    };
+    shard.run(10 * SECOND, delays, true);
+    assert_eq!(shard.starts.window(), TUNING.usual_window);
+}
+
+#[test]
+fn sessions_that_resume_give_their_slots_back_at_once() {
+    let time_for = |waiting| {
+        let mut shard = Shard::with_line(200, waiting);
+        let began = shard.now;
+        while !shard.admit().is_empty() || shard.starts.starting() > 0 {
+            let was_idle = shard.starts.starting.iter().filter(|it| !it.has_called);
+            let calling = Vec::from_iter(was_idle.map(|it| it.client));
+            shard.now += TUNING.tick;
+            (shard.starts).tick(shard.now, TUNING.tick, link(0), |it| calling.contains(it));
+        }
+        shard.now - began
+    };
+    assert!(2 * time_for(Waiting::Begun) < time_for(Waiting::New));
 }
 
 #[test]

@@ -7,12 +7,15 @@
 //! |---|---|
 //! | The link, as its standing queue shows | [`Tuning::crowded_link`], beyond what stands while hardly anyone starts |
 //! | The link, once that queue is full and drops packets | One repeat in [`Tuning::packets_per_loss`] |
-//! | The shard, or apply | [`Tuning::crowded_work`] |
+//! | The shard | [`Tuning::crowded_work`] |
 //!
 //! Without room the window shrinks, by at most half in each [`Tuning::memory`]. With room it grows as
 //! starts end, since only then has their load shown. It remembers no shortage. It also gains a few slots
 //! all the time, which evens the shards' windows out, and keeps a queue that will not go from shutting
 //! everyone out.
+//!
+//! Fewer starts here do not cure a late apply: it is of the whole cluster's writes, or of an edge's source.
+//! Write credit limits those. It only holds the window to its usual size.
 
 use std::time::{Duration, Instant};
 
@@ -38,8 +41,6 @@ pub(super) struct Window {
     /// The part of the link's queue that holding newcomers back does not cure. It is that of running
     /// clients, a busy host or a path that has become longer.
     background: Duration,
-    /// What the queues have lately been, over what can be borne. The background counts too.
-    slowness: f64,
     /// Packets, each fading away over [`Tuning::memory`].
     sent: f64,
     resent: f64,
@@ -55,7 +56,6 @@ impl Window {
             tuning,
             size: tuning.usual_window as f64,
             background: Duration::ZERO,
-            slowness: 0.0,
             sent: 0.0,
             resent: 0.0,
             queue_seen: None,
@@ -65,11 +65,6 @@ impl Window {
 
     pub fn size(&self) -> usize {
         self.size as usize
-    }
-
-    /// How long a client that may have dialled other nodes too is left to them.
-    pub fn deference(&self) -> Duration {
-        (self.tuning.longest_greeting).mul_f64((self.slowness - 1.0).clamp(0.0, 1.0))
     }
 
     /// Losses with no queue do not count, since sending less would not make them fewer.
@@ -100,16 +95,21 @@ impl Window {
                 self.size * (kept - 1.0)
             }
         };
-        let gain = match self.queue_seen {
+        let gain = match self.loss_seen {
             // Sessions end once the same renewal is lost several times in a row.
-            _ if self.loss_seen.is_some() => 0,
+            Some(_) => 0.0,
             // In an election no start ends, and a line forms before a node that has nothing to do.
-            None if has_room => 2 * tuning.usual_window,
-            _ => tuning.least_window,
+            None => (2.0 * tuning.usual_window as f64 * (1.0 - 2.0 / room))
+                .max(tuning.least_window as f64),
         };
-        let gain = gain as f64 * tuning.tick.div_duration_f64(tuning.memory);
+        let gain = gain * tuning.tick.div_duration_f64(tuning.memory);
         // A window that is not used proves nothing, and would let the next storm in at once.
-        let most = tuning.usual_window.max(2 * used) as f64;
+        let proved = if delays.apply < tuning.crowded_work {
+            2 * used
+        } else {
+            0
+        };
+        let most = tuning.usual_window.max(proved) as f64;
         self.size = (self.size + change + gain).clamp(1.0, most);
     }
 
@@ -129,12 +129,6 @@ impl Window {
             let seen = link.min(tuning.crowded_link);
             self.background = self.background.mul_f64(fading) + seen.mul_f64(1.0 - fading);
         }
-        let work = (delays.shard.max(delays.apply)).div_duration_f64(tuning.crowded_work);
-        // One stall must not put newcomers off for long.
-        let slowness = work
-            .max(link.div_duration_f64(tuning.crowded_link))
-            .min(3.0);
-        self.slowness = self.slowness * fading + slowness * (1.0 - fading);
         // One repeat says nothing, however few packets there were.
         let for_losses = match has_queue && self.resent > 1.0 {
             true => self.sent / f64::from(tuning.packets_per_loss) / (self.resent - 1.0),
@@ -143,6 +137,8 @@ impl Window {
         (self.sent, self.resent) = (self.sent * fading, self.resent * fading);
         let for_link = (tuning.crowded_link + self.background).div_duration_f64(link);
         self.loss_seen = seen(self.loss_seen, for_losses < 1.0);
-        for_losses.min(for_link).min(work.recip())
+        for_losses
+            .min(for_link)
+            .min(tuning.crowded_work.div_duration_f64(delays.shard))
     }
 }

@@ -228,6 +228,13 @@ async fn admit(call: &Call) -> Result<(), Status> {
             return Err(errors::REFUSED);
         }
         _ if start.admits_call() => {}
+        method
+            if suits_any_node(method)
+                && method.kind() == MethodKind::Unary
+                && call.connection.sends_back(method == Method::LeaseGrant) =>
+        {
+            return Err(errors::REFUSED);
+        }
         _ => Box::pin(wait_for_admission(call, call.method == Method::LeaseGrant)).await?,
     }
     if shard.service() == Service::NotCurrent && !is_cut_off && shard.service_age() < BRIEF_CATCH_UP

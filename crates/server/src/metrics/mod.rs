@@ -175,6 +175,8 @@ impl Readings {
         let placing = &server.placing;
         let (reading, moved) = (*placing.reading.lock(), placing.placer.lock().moved);
         self.gauge("tidewater_start_pace", "Clients that have lately started in a second", reading.pace.into());
+        self.millis("tidewater_call_delay_seconds", "What this node's queues have lately added to a call, on average", reading.delay.as_millis() as u64);
+        self.millis("tidewater_deference_seconds", "How long new clients are left to quicker nodes", placing.deference().as_millis() as u64);
         self.gauge("tidewater_loses_packets", "Whether this node asks to stop, since it loses so many packets to its clients", (reading.fitness == Fitness::Sick).into());
         self.gauge("tidewater_stopped", "Whether this node is sick, and has the leader's permit to send all its clients elsewhere", placing.is_stopped().into());
         self.counter("tidewater_moves_asked", "Times that a client was asked to use another node", moved);

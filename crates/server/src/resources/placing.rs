@@ -53,6 +53,10 @@ impl Placing {
         self.permit.borrow().is_some()
     }
 
+    pub fn deference(&self) -> Duration {
+        self.placer.lock().deference()
+    }
+
     pub fn seat(&self) -> Seat<'_> {
         self.sessions.fetch_add(1, Relaxed);
         Seat(&self.sessions)
@@ -83,25 +87,22 @@ impl Placing {
             health.serving && health.has_leader && health.shedding == Shedding::Nobody;
         let is_news = !Arc::ptr_eq(&std::mem::replace(last, topology.clone()), &topology);
         let fitness = self.reading.lock().fitness;
+        // One that does not serve names no leader.
+        let is_edge = backend.full_node().is_none();
         if let Some(own) = own.filter(|_| is_news) {
             permit.hear(own.word(), fitness, now);
-        } else if own.is_some() && health.leader.is_some() && !health.serving {
+        } else if own.is_some() && !health.serving && (health.leader.is_some() || is_edge) {
             permit.presume(fitness, now);
         }
         self.publish(permit.sickness());
 
-        let mut counts = Counts {
+        let counts = Counts {
             sessions: self.sessions.load(Relaxed),
-            link: backend.network_queue(),
-            leads: health.leader == Some(backend.id()),
             is_stopped: permit.sickness() == Some(Sickness::Lossy),
             ..Counts::default()
         };
-        for shard in load.shards.iter().map(|shard| *shard.flow.lock()) {
-            counts.waiting += shard.waiting as u32;
-            counts.started += shard.started;
-            counts.shard = counts.shard.max(shard.shard_delay);
-        }
+        let shards = load.shards.iter().map(|shard| *shard.flow.lock());
+        let counts = shards.fold(counts, Counts::with_shard);
         let reading = self.meter.lock().read(now, counts);
         *self.reading.lock() = reading;
         backend.report(Report::Clients(reading));

@@ -97,7 +97,7 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
                 let hello = timeout_at(deadline, hello::read(stream))
                     .await?
                     .inspect_err(failed)?;
-                hello::await_turn(&hello, &start, &shard.server.connection_limit).await?;
+                hello::await_turn(&hello, &start, &shard.server).await?;
                 deadline = Instant::now() + HANDSHAKE_TIMEOUT;
                 let handshake = Box::pin(hello.into_stream(Arc::clone(acceptor.config())));
                 let secured = timeout_at(deadline, handshake).await?.inspect_err(failed)?;

@@ -12,7 +12,7 @@ use tokio_rustls::{LazyConfigAcceptor, server::StartHandshake};
 
 use crate::{
     front::{connection::socket::UnderTls, scheduling::connection_admission::Start},
-    resources::connection_limit::ConnectionLimit,
+    server::Server,
 };
 
 /// Tidewater's libraries list one of these among their protocols. Neither is ever chosen.
@@ -30,16 +30,12 @@ pub(super) async fn read(stream: TcpStream) -> io::Result<Hello> {
 ///
 /// Newcomers wait for as long as it takes. So they give way when connections run short, or their line
 /// would shut sessions and operators out.
-pub(super) async fn await_turn(
-    hello: &Hello,
-    start: &Start,
-    limit: &ConnectionLimit,
-) -> io::Result<()> {
+pub(super) async fn await_turn(hello: &Hello, start: &Start, server: &Server) -> io::Result<()> {
     let line = line_for(&hello.client_hello());
     let crowded_out = async {
         loop {
             sleep(Tuning::DEFAULT.patience).await;
-            if limit.is_near() {
+            if server.connection_limit.is_near() {
                 return io::ErrorKind::QuotaExceeded.into();
             }
         }
@@ -55,7 +51,7 @@ pub(super) async fn await_turn(
     tokio::select! {
         biased;
         error = hung_up => Err(error),
-        () = start.turn_for_handshake(line) => Ok(()),
+        () = start.turn_for_handshake(line, server.placing.deference()) => Ok(()),
         error = crowded_out, if line == Waiting::New => Err(error),
     }
 }

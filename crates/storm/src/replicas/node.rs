@@ -271,16 +271,12 @@ impl Node {
     }
 
     pub fn take_reading(&mut self, instant: Instant) {
-        let mut counts = Counts {
+        let counts = Counts {
             sessions: self.sessions,
-            link: self.link.transit.network_queue,
             ..Counts::default()
         };
-        for shard in self.shards.iter().map(|it| it.gauges(instant)) {
-            counts.waiting += shard.waiting as u32;
-            counts.started += shard.started;
-            counts.shard = counts.shard.max(shard.shard_delay);
-        }
+        let shards = self.shards.iter().map(|it| it.gauges(instant));
+        let counts = shards.fold(counts, Counts::with_shard);
         self.reading = self.clients_meter.read(instant, counts);
     }
 

@@ -112,6 +112,8 @@ pub(crate) struct Connection {
     silence: Cell<u64>,
     /// Only HTTP/2 can ask whether the client is there. For the others, the kernel's repeats are the ping.
     pingable: bool,
+    /// Whether the kernel probes it while it is silent.
+    is_probed: Cell<bool>,
     /// It has lost its user or certificate, and its calls have until the next check to say so.
     is_dismissed: Cell<bool>,
     order: Cell<Option<Order>>,
@@ -171,6 +173,7 @@ impl Connection {
             departure: Departure::default(),
             silence: Cell::new(0),
             pingable,
+            is_probed: Cell::new(false),
             is_dismissed: Cell::new(false),
             order: Cell::new(None),
             driver: RefCell::new(None),
@@ -250,12 +253,18 @@ impl Connection {
         if may_dial && self.start.has_queued() && self.shard.should_leave_rotation() {
             self.wind_down();
         }
+        // Waiting is free: a long line that was pinged or probed would fill the link.
+        let only_waits = self.start.is_in_line() && !self.has_lasting_calls();
+        if self.is_probed.replace(!only_waits) == only_waits
+            && let Some(socket) = self.descriptor.get()
+        {
+            tidewater_host::set_keepalive(socket, !only_waits);
+        }
         // A connection that is not being read cannot be blamed for its silence.
         if !self.intake.is_open() {
             return self.heard();
         }
-        // Waiting is free: a long line that was pinged would fill the link.
-        if self.start.is_in_line() && !self.has_lasting_calls() {
+        if only_waits {
             return self.set_silence(0);
         }
         if self.silence.get() + 1 >= PING_AT {

@@ -142,6 +142,19 @@ impl Connection {
         (!self.start.is_admitted() || (plan.others_serve && self.rotates())) && self.refuses(false)
     }
 
+    /// Whether to refuse a unary call, and hang up, because its instance would finish sooner on the node
+    /// where it began. A refusal alone would not do: the client gives every node that has greeted it a turn
+    /// at each call, so the slowest would set its pace. It dials again, and waits for that greeting.
+    pub fn sends_back(&self, asks_for_lease: bool) -> bool {
+        let does = self.rotates()
+            && self.start.shows_a_start_elsewhere(asks_for_lease)
+            && self.refuses(true);
+        if does {
+            self.wind_down();
+        }
+        does
+    }
+
     /// Returns when a call that stands in line had better be refused. A client that knows no other node
     /// comes back to its place.
     pub async fn turned_from_line(&self) {

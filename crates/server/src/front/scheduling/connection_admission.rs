@@ -67,9 +67,14 @@ impl Start {
         self.progress.connection.replace(Rc::downgrade(connection));
     }
 
-    /// Waits until the connection is admitted or has a hearing.
-    pub async fn turn_for_handshake(&self, brings: Waiting) {
+    /// Waits until the connection is admitted or has a hearing. Unless it is pressing, it first leaves
+    /// its client to other nodes for the `deference`, which counts as time in line.
+    pub async fn turn_for_handshake(&self, brings: Waiting, deference: Duration) {
         self.brings.set(brings);
+        let left = deference.saturating_sub(self.place().age(Instant::now()));
+        if brings != Waiting::Pressing && !left.is_zero() {
+            tokio::time::sleep(left).await;
+        }
         let _place = self.stand_in_line(brings);
         self.progress.changed.notified().await;
     }
@@ -80,10 +85,10 @@ impl Start {
     }
 
     /// Returns at once if the handshake has had that turn.
-    pub async fn turn_for_greeting(&self) {
+    pub async fn turn_for_greeting(&self, deference: Duration) {
         self.has_queued.set(true);
         if self.progress.stage.get() == Stage::Accepted {
-            self.turn_for_handshake(self.brings.get()).await;
+            self.turn_for_handshake(self.brings.get(), deference).await;
             self.note_opened();
         }
         if !self.is_admitted() {
@@ -161,15 +166,20 @@ impl Start {
         self.progress.reach(Stage::Admitted);
     }
 
+    /// Whether a call that comes now is the first here of an instance that another node has been serving.
+    pub fn shows_a_start_elsewhere(&self, asks_for_lease: bool) -> bool {
+        let Stage::Greeted(at) = self.progress.stage.get() else {
+            return false;
+        };
+        self.greeted_at.get().is_some()
+            && !(self.has_begun.get() || self.has_checked_health.get())
+            && starts::shows_a_start_elsewhere(&Tuning::DEFAULT, at.elapsed(), asks_for_lease)
+    }
+
     /// Waits until the connection is admitted.
     pub async fn turn_for_call(&self, asks_for_lease: bool) {
-        if let Stage::Greeted(at) = self.progress.stage.get()
-            && self.greeted_at.get().is_some()
-            && !self.has_checked_health.get()
-            && starts::shows_a_start_elsewhere(&Tuning::DEFAULT, at.elapsed(), asks_for_lease)
-        {
-            self.has_begun.set(true);
-        }
+        self.has_begun
+            .update(|has| has || self.shows_a_start_elsewhere(asks_for_lease));
         let mut place = None;
         while !self.is_admitted() {
             place.get_or_insert_with(|| self.stand_in_line(self.line_for_calls()));
@@ -180,9 +190,13 @@ impl Start {
     /// A client with a session is not new, whatever its connection is. It resumes its watches and
     /// its renewals together and either may arrive first, so calls that already wait move up too.
     pub fn note_renewal(&self) {
-        self.has_begun.set(true);
+        if self.has_begun.replace(true) {
+            return;
+        }
         if self.is_in_line() {
             self.join(Waiting::Begun);
+        } else if !self.progress.has_called.get() {
+            (self.scheduling.flow().starts).note_begun(|client| self.is(client));
         }
     }
 
