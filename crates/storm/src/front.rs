@@ -202,7 +202,8 @@ impl World {
         let starts = &mut self.shards[shard].scheduler.starts;
         connection.place = Some(starts.place(connection.address(), now));
         let deference = self.nodes[self.node_of(id)].placer.deference();
-        match self.policy.defers && self.brings(id) != Waiting::Pressing && !deference.is_zero() {
+        let deference = deference.min(self.policy.flow.longest_greeting);
+        match self.brings(id) != Waiting::Pressing && !deference.is_zero() {
             true => self.at(self.now + deference, Event::Join(id)),
             false => self.join(id),
         }

@@ -29,8 +29,6 @@ pub struct Policy {
     pub begun_go_first: bool,
     pub events_ride_on_renewals: bool,
     pub counts_losses: bool,
-    /// A node that is slower than the others leaves newcomers to them.
-    pub defers: bool,
 }
 
 impl Policy {
@@ -41,7 +39,6 @@ impl Policy {
         begun_go_first: true,
         events_ride_on_renewals: true,
         counts_losses: true,
-        defers: true,
     };
 }
 

@@ -86,7 +86,6 @@ pub fn ablations() -> Vec<Variant> {
         variant("without patience", WIDE_HANDSHAKE_FLOOD, |it| {
             it.flow.patience = FOR_EVER
         }),
-        variant("without deference", LAGGING_NODE, |it| it.defers = false),
         variant("without spaced teardown", QUIET_BLIP, |it| {
             it.flow.teardown_spacing = Duration::ZERO
         }),

@@ -214,3 +214,59 @@ func TestNoNodeStopsWhenAllLosePackets(t *testing.T) {
 		}
 	}
 }
+
+// starve takes four fifths of a node's time away, in slices too short to count as pauses.
+func starve(node *cluster.Node) (end func()) {
+	ending, ended := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(ended)
+		for {
+			node.Pause()
+			time.Sleep(120 * time.Millisecond)
+			node.Resume()
+			select {
+			case <-ending:
+				return
+			case <-time.After(30 * time.Millisecond):
+			}
+		}
+	}()
+	return sync.OnceFunc(func() { close(ending); <-ended })
+}
+
+func TestStarvedNodeLeavesNewcomersToTheOthersButServesThoseWithNoOtherNode(t *testing.T) {
+	r := newSerialRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	starved := followers[0]
+	memberOf := func(client *clientv3.Client) uint64 {
+		reply, err := client.Get(r.ctx, "key")
+		r.must(err)
+		return reply.Header.MemberId
+	}
+	early, id := r.client(leader, starved), memberOf(r.client(starved))
+	r.await("both nodes to have greeted", func() bool {
+		open, err := starved.Metric("tidewater_connections_starting")
+		return err == nil && open == 0
+	})
+	deference := func() float64 {
+		seconds, err := starved.Metric("tidewater_deference_seconds")
+		r.must(err)
+		return seconds
+	}
+
+	end := starve(starved)
+	defer end()
+	r.await("the node to defer", func() bool { return deference() > 1 })
+	require.ErrorIs(t, r.knock(starved), syscall.ECONNRESET)
+	require.True(t, r.takesClients(starved))
+	newcomer := r.client(leader, starved)
+	for _, client := range []*clientv3.Client{newcomer, early} {
+		for range 4 {
+			require.NotEqual(t, id, memberOf(client))
+		}
+	}
+	require.Equal(t, id, memberOf(r.client(starved)))
+
+	end()
+	r.await("the node to take clients again", func() bool { return errors.Is(r.knock(starved), io.EOF) })
+}

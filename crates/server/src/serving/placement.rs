@@ -6,15 +6,9 @@ use std::{
 };
 
 use futures_util::future::OptionFuture;
-use tidewater_flow::{
-    Tuning,
-    placement::{Plan, Stance, permits::Sickness},
-};
+use tidewater_flow::placement::{Plan, Stance, permits::Sickness};
 use tidewater_node::{Health, Shedding};
-use tokio::{
-    task::yield_now,
-    time::{sleep, sleep_until},
-};
+use tokio::{task::yield_now, time::sleep};
 
 use crate::front::{clients::Clients, connection::lease_holders::SLICE, shard::Shard};
 
@@ -51,7 +45,7 @@ pub(super) async fn run(shard: Rc<Shard>, clients: Rc<Clients>) {
         let plan = plan_after(shard.plan.get(), &health_now, permit_now);
         shard.plan.set(plan);
         let sweeps = (plan.is_lossy || matches!(plan.stance, Stance::Stopped | Stance::CutOff))
-            .then(|| keep_sweeping(&clients, plan.is_lossy));
+            .then(|| keep_sweeping(&clients));
         tokio::select! {
             biased;
             changed = health.changed() => {
@@ -65,24 +59,14 @@ pub(super) async fn run(shard: Rc<Shard>, clients: Rc<Clients>) {
     }
 }
 
-async fn keep_sweeping(clients: &Clients, is_lossy: bool) {
-    // A reset is sent once. Those of a whole sweep would overflow the queue of a link that is full.
-    let lasts = if is_lossy {
-        Tuning::DEFAULT.patience
-    } else {
-        Duration::ZERO
-    };
+async fn keep_sweeping(clients: &Clients) {
     loop {
-        let began = Instant::now();
         let slots = clients.connections.borrow().capacity();
         for slot in 0..slots {
             if let Some(connection) = clients.connections.borrow().get(slot) {
                 connection.sweep();
             }
-            let due = began + lasts.mul_f64(slot as f64 / slots as f64);
-            if due > Instant::now() {
-                sleep_until(due.into()).await;
-            } else if slot % SLICE == SLICE - 1 {
+            if slot % SLICE == SLICE - 1 {
                 yield_now().await;
             }
         }
