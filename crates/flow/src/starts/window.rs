@@ -95,14 +95,14 @@ impl Window {
                 self.size * (kept - 1.0)
             }
         };
-        let gain = match self.loss_seen {
+        let gain = match self.queue_seen {
             // Sessions end once the same renewal is lost several times in a row.
-            Some(_) => 0.0,
+            _ if self.loss_seen.is_some() => 0,
             // In an election no start ends, and a line forms before a node that has nothing to do.
-            None => (2.0 * tuning.usual_window as f64 * (1.0 - 2.0 / room))
-                .max(tuning.least_window as f64),
+            None if has_room => 2 * tuning.usual_window,
+            _ => tuning.least_window,
         };
-        let gain = gain * tuning.tick.div_duration_f64(tuning.memory);
+        let gain = gain as f64 * tuning.tick.div_duration_f64(tuning.memory);
         // A window that is not used proves nothing, and would let the next storm in at once.
         let proved = if delays.apply < tuning.crowded_work {
             2 * used
