@@ -27,8 +27,10 @@ import (
 // judge by order and outcome, not by time.
 
 const (
-	// linkQueue is long enough for the slowest admission, under twenty clients a second.
+	// linkQueue is long enough for the slowest admission, under forty clients a second.
 	linkQueue = 120 * time.Millisecond
+	// pastGreeting is a wait in line of which a good part comes after the greeting, with a call sent.
+	pastGreeting = 2500 * time.Millisecond
 	// fullLinkHold is for how long a node with a full link may hold events back.
 	fullLinkHold = 3200 * time.Millisecond
 )
@@ -204,7 +206,7 @@ func overtaken(put history.Op, others []history.Op) int {
 // The record's checks add that no refused put was applied, and that no watch missed anything.
 func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 	// More watchers than the node will write to in the time for which it may hold their events.
-	const line, movers, probers, watchers = 120, 32, 8, 400
+	const line, movers, probers, watchers = 180, 32, 8, 400
 	for _, role := range []string{"member", "replica"} {
 		t.Run(role, func(t *testing.T) {
 			s := start(t, trial.Config{Voters: 3, Replicas: 1, PlainDisks: true})
@@ -224,6 +226,7 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 
 			fillLink(t, s.Cluster, node)
 			endLine := s.keepLine(node, line)
+			awaitMetric(t, node, "tidewater_admission_wait_seconds", 1.5*pastGreeting.Seconds())
 			moved, renewedAt := s.move(leader, node, movers)
 			var refusals atomic.Int64
 			s.must(each(probers, probers, func(i int) error {
@@ -279,6 +282,7 @@ func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
 	s.narrow(node)
 	fillLink(t, s.Cluster, node)
 	endLine := s.keepLine(node, line)
+	awaitMetric(t, node, "tidewater_admission_wait_seconds", pastGreeting.Seconds())
 	ctx, cancel := trial.Deadline()
 	defer cancel()
 	haveAllCancellationsArrived := func() bool {
