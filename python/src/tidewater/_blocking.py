@@ -342,6 +342,7 @@ class Client:
 
     `endpoints` is a list, or one text with commas. A `password` that is a function is called at
     each login. A view is stale if it was last known to be current `stale_after` seconds ago.
+    `fixed_endpoints` keeps it from falling back on other nodes that the cluster names.
     """
 
     def __init__(
@@ -352,9 +353,15 @@ class Client:
         user: str | None = None,
         password: Password | None = None,
         stale_after: float = STALE_AFTER,
+        fixed_endpoints: bool = False,
     ) -> None:
         self._inner = aio.Client(
-            endpoints, tls=tls, user=user, password=password, stale_after=stale_after
+            endpoints,
+            tls=tls,
+            user=user,
+            password=password,
+            stale_after=stale_after,
+            fixed_endpoints=fixed_endpoints,
         )
         self._loop = Loop()
         # CPython 3.12.0 to 3.12.2 start no thread once the main one has returned.

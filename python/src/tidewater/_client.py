@@ -8,6 +8,7 @@ from weakref import WeakSet
 from . import _keys
 from ._closing import Closing
 from ._keys import TIMEOUT, Fence
+from ._learning import keep_learning
 from ._nodes import Nodes
 from ._registrar import Registrar
 from ._session import Session
@@ -26,6 +27,7 @@ class Client:
 
     `endpoints` is a list, or one text with commas. A `password` that is a function is called at
     each login. A view is stale if it was last known to be current `stale_after` seconds ago.
+    `fixed_endpoints` keeps it from falling back on other nodes that the cluster names.
     """
 
     def __init__(
@@ -36,6 +38,7 @@ class Client:
         user: str | None = None,
         password: Password | None = None,
         stale_after: float = STALE_AFTER,
+        fixed_endpoints: bool = False,
     ) -> None:
         if not stale_after >= 1:
             raise ValueError(f"stale_after must be at least 1 s, not {stale_after!r}")
@@ -44,6 +47,7 @@ class Client:
         self._sessions: set[Session] = set()
         self._views: WeakSet[Views] = WeakSet()
         self._listings = Tasks()
+        self._would_learn = not fixed_endpoints
         self._closing: Closing | None = None
 
     async def join(
@@ -76,6 +80,9 @@ class Client:
             await views.close()
             session._begin_closing()
             raise
+        if self._would_learn:
+            self._would_learn = False
+            self._store.tasks.start(keep_learning(self._store, self._nodes))
         return session
 
     async def follow(

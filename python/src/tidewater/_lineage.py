@@ -1,7 +1,8 @@
 """Which cluster a client belongs to, and which others it may enter.
 
 An address that a name once had may have passed to a stranger. So a new connection to one must show
-the client's own cluster or a successor, unless a look-up then gives that address again.
+the client's own cluster or a successor, unless a look-up then gives that address again. A learnt
+node must always show one of those.
 """
 
 from ._failures import Failure
@@ -22,7 +23,7 @@ class Lineage:
 
     def doubts(self, node: Node) -> bool:
         """Tells whether a new connection to a node must show its cluster."""
-        return node.is_of_name and self._cluster != UNKNOWN
+        return (node.is_of_name or node.endpoint.is_learnt) and self._cluster != UNKNOWN
 
     def admit(self, node: Node, cluster: str, generation: str = "") -> None:
         """Raises Failure unless the client may use a node that has shown this cluster."""

@@ -23,6 +23,8 @@ LONGEST_IDLE = 20
 ADDRESSES_LAST = 5
 # Calls in flight to a node, besides urgent ones. Each takes a connection.
 MOST_CALLS = 8
+# Seconds for which a node that has been left goes after the others.
+TRIES_LAST = 10
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,8 @@ class Endpoint:
     port: int
     authority: str
     tls: Tls | None
+    # The cluster has named it, and the client only falls back on it.
+    is_learnt: bool = False
 
 
 def parse_endpoint(text: str, tls: Tls | None) -> Endpoint:
@@ -67,6 +71,7 @@ class Node:
     heard_at: float = field(default=0, compare=False)
     proved_at: float = field(default=0, compare=False)
     doubted_at: float = field(default=0, compare=False)
+    left_at: float = field(default=-TRIES_LAST, compare=False)
     # Its replies have a proxy's headers.
     is_proxy: bool = field(default=False, compare=False)
     # The cluster that it showed before a look-up gave its address again, and that look-up.
@@ -141,10 +146,11 @@ class Host:
 class Nodes:
     def __init__(self, endpoints: str | Sequence[str], tls: Tls | None) -> None:
         texts = endpoints.split(",") if isinstance(endpoints, str) else endpoints
-        self._endpoints = [parse_endpoint(text.strip(), tls) for text in dict.fromkeys(texts)]
-        if not self._endpoints:
+        self.given = [parse_endpoint(text.strip(), tls) for text in dict.fromkeys(texts)]
+        if not self.given:
             raise ValueError("a client needs at least one endpoint")
-        self._hosts = {each.host: Host(each.host) for each in self._endpoints}
+        self._hosts = {each.host: Host(each.host) for each in self.given}
+        self._learnt: list[Endpoint] = []
         # The first is in use, and the last is the one that was left most recently.
         self._order: list[Node] = []
         self._tasks = Tasks()
@@ -169,11 +175,25 @@ class Nodes:
             self._begin_look_ups()
         return node
 
+    def learn(self, endpoints: list[Endpoint]) -> None:
+        """Replaces the fallbacks, but for the one in use."""
+        in_use = [node.endpoint for node in self._order[:1] if node.endpoint.is_learnt]
+        self._learnt = list(dict.fromkeys(in_use + endpoints))
+        hosts = {each.host for each in self.given + self._learnt}
+        for name in self._hosts.keys() - hosts:
+            self._hosts.pop(name).look_ups.close()
+        for name in hosts - self._hosts.keys():
+            self._hosts[name] = Host(name)
+        self._arrange()
+
     def is_still_named(self, node: Node, cluster: str) -> bool:
         """Tells whether a look-up has given the node's address since it showed this cluster.
 
         If not, it begins one.
         """
+
+        if node.endpoint.is_learnt:
+            return False
 
         async def confirm() -> None:
             with suppress(OSError):
@@ -219,7 +239,8 @@ class Nodes:
 
         A lone one may be a TCP proxy's, which shows no header.
         """
-        return node.is_proxy or not self.has_others()
+        given = sum(not each.endpoint.is_learnt for each in self._order)
+        return node.is_proxy or (given == 1 and not node.endpoint.is_learnt)
 
     def leave(self, node: Node, is_free: bool = False) -> None:
         """Calls that fail on the same node move on by one between them."""
@@ -228,7 +249,7 @@ class Nodes:
             if not is_free:
                 self.patience.spend()
                 self.patience.note_move(now())
-            self._order.append(self._order.pop(0))
+            self._put_back()
             if len(self._order) > 1:
                 node.until_left.interrupt()
             if now() > self._resolved_at + 1:
@@ -260,6 +281,18 @@ class Nodes:
         for node in self._order:
             node.close_idle()
             node.until_silent.interrupt()
+
+    def _put_back(self) -> None:
+        """Given nodes go first, unless they have lately been left.
+
+        One that has just been may be a proxy, with the learnt nodes behind a firewall. So it waits
+        for only one of those.
+        """
+        left = self._order.pop(0)
+        left.left_at, lately = now(), now() - TRIES_LAST
+        self._order.sort(key=lambda it: it.endpoint.is_learnt or it.left_at > lately)
+        given = sum(not each.endpoint.is_learnt for each in self._order)
+        self._order.insert(len(self._order) if left.endpoint.is_learnt else given + 1, left)
 
     def _shortened(self, wait: float, is_quick: bool) -> float:
         """A late session's loan shortens any wait, and it soon passes over a quick knock."""
@@ -330,10 +363,11 @@ class Nodes:
     def _arrange(self) -> None:
         nodes = [
             Node(endpoint, address)
-            for endpoint in self._endpoints
+            for endpoint in self.given + self._learnt
             for address in self._hosts[endpoint.host].addresses
         ]
         random.shuffle(nodes)
+        nodes.sort(key=lambda it: self._learnt.index(it.endpoint) if it.endpoint.is_learnt else -1)
         for node in self._order:
             if node not in nodes:
                 node.close_idle()

@@ -83,7 +83,10 @@ def keep_showing(session: Session) -> None:
 
 logging.basicConfig(level=logging.ERROR)
 signal.signal(signal.SIGTERM, lambda *_: stop.set())
-with Client(os.environ["TIDEWATER_ENDPOINTS"], stale_after=TTL) as client, suppress(Stopped):
+with (
+    Client(os.environ["TIDEWATER_ENDPOINTS"], stale_after=TTL, fixed_endpoints=True) as client,
+    suppress(Stopped),
+):
     session = client.join(
         ttl=TTL,
         keys={SERVICE + name: name},

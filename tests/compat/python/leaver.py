@@ -14,7 +14,7 @@ endpoint, ttl, way = sys.argv[1:]
 
 class Round:
     def __init__(self) -> None:
-        self.client = Client(endpoint)
+        self.client = Client(endpoint, fixed_endpoints=True)
         self.session = self.client.join(ttl=int(ttl))
         self.should_leave = Event()
 

@@ -21,7 +21,13 @@ if folder := os.environ.get("TLS"):
             time.sleep(0.02)
 
 password = os.environ.get("PASSWORD")
-client = Client(sys.argv[1], tls=tls, user=password and "root", password=password)
+client = Client(
+    sys.argv[1],
+    tls=tls,
+    user=password and "root",
+    password=password,
+    fixed_endpoints="LEARNS" not in os.environ,
+)
 names = os.environ.get("VIEWS", "").split()
 views = client.follow(names, patient="PATIENT" in os.environ)
 grant: Grant | None = None

@@ -122,7 +122,7 @@ class NodeTest(IsolatedAsyncioTestCase):
         self.relayed = self.connect([self.relay.endpoint], stale_after=2)
 
     def connect(self, endpoints: list[str], **settings: Any) -> aio.Client:
-        client = aio.Client(endpoints, **settings)
+        client = aio.Client(endpoints, fixed_endpoints=True, **settings)
         self.addAsyncCleanup(client.close)
         self.addAsyncCleanup(give_back_grants, client)
         return client

@@ -248,7 +248,7 @@ class RecoveryTest(NodeTest):
 
     async def test_lead_resigns_before_it_raises(self) -> None:
         # The relay runs on this loop.
-        client = Client([self.relay.endpoint])
+        client = Client([self.relay.endpoint], fixed_endpoints=True)
         self.addAsyncCleanup(asyncio.to_thread, client.close)
         blocking = await asyncio.to_thread(client.join, ttl=LONG_TTL)
         session = await self.relayed.join(ttl=LONG_TTL)
@@ -345,7 +345,7 @@ class RecoveryTest(NodeTest):
         self.relay.loses_replies = False
 
     async def test_blocking_lead_raises_without_waiting_for_the_store(self) -> None:
-        client = Client([self.relay.endpoint])
+        client = Client([self.relay.endpoint], fixed_endpoints=True)
         self.addAsyncCleanup(asyncio.to_thread, client.close)
         self.addCleanup(setattr, self.relay, "loses_replies", False)
         session = await asyncio.to_thread(client.join, ttl=LONG_TTL)
@@ -358,7 +358,10 @@ class RecoveryTest(NodeTest):
             await asyncio.wait_for(asyncio.to_thread(session.lead, "e", work), PATIENCE)
 
     async def test_a_blocking_client_starts_its_own_threads_at_once(self) -> None:
-        client, heard = Client(f"localhost:{self.relay.endpoint.split(':')[1]}"), Event()
+        client, heard = (
+            Client(f"localhost:{self.relay.endpoint.split(':')[1]}", fixed_endpoints=True),
+            Event(),
+        )
         self.addAsyncCleanup(asyncio.to_thread, client.close)
         # As CPython 3.12.0 to 3.12.2 do once the main thread has returned.
         with patch("tidewater._errands.Thread", side_effect=RuntimeError("no new threads")):

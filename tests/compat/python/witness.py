@@ -15,7 +15,7 @@ TTL, STEP, VIEW_INTERVAL = 3, 0.04, 0.25
 PREFIXES = [f"data/{index}/" for index in range(RANGES)]
 
 name, endpoints, ca, cert, key = sys.argv[1:]
-client = Client(endpoints, tls=Tls(ca, cert, key), stale_after=TTL)
+client = Client(endpoints, tls=Tls(ca, cert, key), stale_after=TTL, fixed_endpoints=True)
 
 
 def report(kind: str, **fields: object) -> None:

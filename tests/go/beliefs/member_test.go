@@ -5,7 +5,7 @@ package beliefs
 // A member takes endpoints, and these variables: VIEWS, prefixes to follow; KEY, to register with a TTL
 // of 8 s; ELECTION, to stand in; READS, names of which to take and release a read lock; PASSWORD, to log in as root; and TLS, a folder of PEM files, with which
 // it prints "loaded" and waits for a line. Java and Python also take AFTER_WARNING,
-// to connect only once the PEM files have failed to load.
+// to connect only once the PEM files have failed to load. Only with LEARNS does it fall back on other nodes.
 //
 // It answers an empty line with its memberState. At "put" or "get" it makes that call on the key
 // "written", and answers "done", "unknown" or "failed". At "leave" it leaves, and answers likewise.

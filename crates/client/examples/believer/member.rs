@@ -53,7 +53,10 @@ pub async fn run(endpoints: &str) -> crate::Outcome {
         .split_whitespace()
         .map(|name| KeyRange::prefix(name.to_owned().into()))
         .collect();
-    let plan = Plan::new(TTL).only_given_endpoints();
+    let plan = match env::var("LEARNS") {
+        Ok(_) => Plan::new(TTL),
+        Err(_) => Plan::new(TTL).only_given_endpoints(),
+    };
     let mut plan = ranges.iter().cloned().fold(plan, Plan::follow);
     plan = match env::var("KEY") {
         Ok(key) => plan.key(&key, "member").key(key + "2", "member"),

@@ -29,7 +29,8 @@ public class Believer {
   public static void main(String[] args) throws Exception {
     LogManager.getLogManager().reset();
     var name = args[0];
-    var client = new Client(new Config(System.getenv("TIDEWATER_ENDPOINTS")).staleAfter(TTL));
+    var client = new Client(
+        new Config(System.getenv("TIDEWATER_ENDPOINTS")).fixedEndpoints().staleAfter(TTL));
     var plan = new Plan(TTL).register(SERVICE, name, name).election(ELECTION, name);
     var instance = client.join(plan.follow(Range.service(SERVICE), Range.election(ELECTION)));
     Runtime.getRuntime().addShutdownHook(new Thread(instance::close));

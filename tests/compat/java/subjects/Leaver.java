@@ -37,7 +37,7 @@ public class Leaver {
       if (kind.equals("lead")) {
         plan.election("job", "");
       }
-      new Leaver(new Client(new Config(args[0])), plan, args[2]).hold(kind);
+      new Leaver(new Client(new Config(args[0]).fixedEndpoints()), plan, args[2]).hold(kind);
       System.out.println("left");
     }
   }

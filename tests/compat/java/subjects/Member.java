@@ -29,7 +29,8 @@ public class Member {
   static Instance instance;
 
   public static void main(String[] args) throws InterruptedException {
-    var client = connect(new Config(args[0]));
+    var given = new Config(args[0]);
+    var client = connect(System.getenv("LEARNS") == null ? given.fixedEndpoints() : given);
     var names = new Scanner(SETTINGS.getOrDefault("VIEWS", "")).tokens().toList();
     var views = new ArrayList<View>();
     for (var name : names) {

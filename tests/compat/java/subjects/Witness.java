@@ -18,7 +18,8 @@ public class Witness {
   static final Duration TTL = Duration.ofSeconds(3);
 
   public static void main(String[] args) throws InterruptedException {
-    var config = new Config(args[1]).staleAfter(TTL).timeout(TTL).ca(Path.of(args[2]));
+    var config =
+        new Config(args[1]).fixedEndpoints().staleAfter(TTL).timeout(TTL).ca(Path.of(args[2]));
     var client = new Client(config.certificate(Path.of(args[3]), Path.of(args[4])));
     IntStream.range(0, WRITERS)
         .forEach(n -> Believer.inBackground(() -> write(client, args[0] + "-" + n)));

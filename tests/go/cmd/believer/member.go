@@ -23,7 +23,7 @@ type member struct {
 
 func answer(args []string) {
 	ctx, questions := context.Background(), bufio.NewScanner(os.Stdin)
-	config := tidewater.Config{Endpoints: strings.Split(args[0], ","), FixedEndpoints: true}
+	config := tidewater.Config{Endpoints: strings.Split(args[0], ","), FixedEndpoints: os.Getenv("LEARNS") == ""}
 	if config.Password = os.Getenv("PASSWORD"); config.Password != "" {
 		config.Username = "root"
 	}

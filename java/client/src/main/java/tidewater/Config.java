@@ -18,6 +18,7 @@ public final class Config {
   Duration staleAfter = Duration.ofSeconds(10);
 
   private final List<String> endpoints;
+  private boolean areFixed;
   private Path ca;
   private Path certificate;
   private Path key;
@@ -27,6 +28,12 @@ public final class Config {
   /** Takes "HOST:PORT", "http://HOST:PORT" or "https://HOST:PORT", separated by commas. */
   public Config(String endpoints) {
     this.endpoints = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
+  }
+
+  /** Keeps the client from falling back on other nodes that the cluster names. */
+  public Config fixedEndpoints() {
+    areFixed = true;
+    return this;
   }
 
   /** Turns TLS on, and trusts the authorities in a PEM file instead of the JVM's. */
@@ -72,7 +79,8 @@ public final class Config {
     boolean isSecure =
         ca != null || key != null || endpoints.stream().anyMatch(one -> one.startsWith("https://"));
     var nodes = endpoints.stream().map(one -> parse(one, isSecure ? "https" : "http")).toList();
-    return new Settings(nodes, isSecure ? new Tls(ca, certificate, key) : null, user, password);
+    return new Settings(
+        nodes, areFixed, isSecure ? new Tls(ca, certificate, key) : null, user, password);
   }
 
   private static URI parse(String endpoint, String scheme) {

@@ -26,7 +26,7 @@ class KeysTest extends OneNode {
   @Test
   void unansweredWriteIsNotRepeated() throws Exception {
     long before = other.put("k", "");
-    try (var hasty = new Client(new Config(relay.endpoint()).timeout(SHORT))) {
+    try (var hasty = new Client(new Config(relay.endpoint()).fixedEndpoints().timeout(SHORT))) {
       hasty.session(LONG);
       relay.holdReplies();
       assertFails(Kind.OUTCOME_UNKNOWN, () -> hasty.put("k", "once"));
@@ -37,7 +37,8 @@ class KeysTest extends OneNode {
 
   @Test
   void unsentCallsAreUnavailable() throws Exception {
-    try (var hasty = new Client(new Config(relay.endpoint()).timeout(Duration.ofMillis(300)))) {
+    try (var hasty = new Client(
+             new Config(relay.endpoint()).fixedEndpoints().timeout(Duration.ofMillis(300)))) {
       relay.cut();
       assertFails(Kind.UNAVAILABLE, () -> hasty.put("k", ""));
       relay.heal();

@@ -27,8 +27,11 @@ class LoginTest extends OneNode {
     }
     cluster.run("role", "grant-permission", "app", "readwrite", "app/", "--prefix");
     cluster.run("auth", "enable");
-    app = new Client(
-        new Config(relay.endpoint()).login("app", password::get).staleAfter(LONG).timeout(LONG));
+    app = new Client(new Config(relay.endpoint())
+            .fixedEndpoints()
+            .login("app", password::get)
+            .staleAfter(LONG)
+            .timeout(LONG));
   }
 
   @AfterEach
@@ -64,6 +67,7 @@ class LoginTest extends OneNode {
   void callsOutlastAPasswordThatComesLate() throws Exception {
     var next = new AtomicReference<>("first");
     try (var late = new Client(new Config(relay.endpoint())
+                 .fixedEndpoints()
                  .login("app", () -> password.getAndSet(next.get()))
                  .timeout(LONG))) {
       late.put("app/k", "old");

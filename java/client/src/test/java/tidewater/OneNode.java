@@ -30,7 +30,8 @@ abstract class OneNode {
   void start() throws IOException {
     cluster = new DevCluster(1);
     relay = new Relay(cluster.endpoints.get(0));
-    client = new Client(new Config(relay.endpoint()).staleAfter(SHORT).timeout(LONG));
+    client =
+        new Client(new Config(relay.endpoint()).fixedEndpoints().staleAfter(SHORT).timeout(LONG));
     other = new Client(new Config(cluster.endpoints.get(0)).timeout(LONG));
   }
 

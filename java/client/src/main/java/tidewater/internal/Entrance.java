@@ -3,7 +3,7 @@ package tidewater.internal;
 import com.google.protobuf.Empty;
 
 /**
- * Keeps a link's calls from a cluster that has taken over one of a name's former addresses.
+ * Keeps a link's calls from a cluster that has taken over a remembered address.
  *
  * <p>Only renewals are sent before the node has said which cluster it belongs to. If that is not
  * the client's own or a successor, the link is left, unless a new look-up still gives its address.
@@ -28,7 +28,7 @@ final class Entrance {
 
   /** Call it when the link has become the client's. */
   void begin() {
-    if (router.cluster == UNKNOWN || !router.nodes.isOfName(link.node)) {
+    if (router.cluster == UNKNOWN || !router.nodes.isOnlyRemembered(link.node)) {
       open();
     } else {
       new Call<>(router, link.use, Methods.CLUSTER, Empty.getDefaultInstance())

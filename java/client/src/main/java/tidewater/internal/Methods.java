@@ -15,6 +15,7 @@ import tidewater.wire.LeaseKeepAliveRequest;
 import tidewater.wire.LeaseKeepAliveResponse;
 import tidewater.wire.LeaseRevokeRequest;
 import tidewater.wire.MemberListResponse;
+import tidewater.wire.NodeListRequest;
 import tidewater.wire.RangeRequest;
 import tidewater.wire.RangeResponse;
 import tidewater.wire.ResponseHeader;
@@ -53,6 +54,9 @@ public final class Methods {
           AuthenticateResponse.getDefaultInstance());
   static final MethodDescriptor<Empty, MemberListResponse> CLUSTER =
       unary("etcdserverpb.Cluster/MemberList", Empty.getDefaultInstance(),
+          MemberListResponse.getDefaultInstance());
+  static final MethodDescriptor<NodeListRequest, MemberListResponse> NODES =
+      unary("etcdserverpb.Cluster/MemberList", NodeListRequest.getDefaultInstance(),
           MemberListResponse.getDefaultInstance());
   static final MethodDescriptor<Empty, StatusResponse> STATUS =
       unary("etcdserverpb.Maintenance/Status", Empty.getDefaultInstance(),

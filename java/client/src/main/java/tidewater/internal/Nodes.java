@@ -30,11 +30,19 @@ final class Nodes {
 
   private static final AtomicInteger SPELLINGS = new AtomicInteger();
 
+  /** A node that has been dialled or left goes after the others for this long. */
+  private static final long TRIES_LAST = 10 * Time.SECOND;
+
   private final Loop loop;
   private final List<Node> line = new ArrayList<>();
+  /** Those that the cluster has named, which are only fallbacks. */
+  private final List<Node> learnt = new ArrayList<>();
+  private final Map<Node, Long> triedAt = new HashMap<>();
+  private boolean hasJustFallenBack;
   /** The endpoints that have a name, and no look-up in progress. */
   private final Set<URI> idleNames = new HashSet<>();
   private final Set<URI> names;
+  private final Set<URI> given;
   /** The nodes whose address is being confirmed, or was within the last second. */
   private final Set<Node> doubted = new HashSet<>();
   /** The cluster that a node showed before a look-up gave its address again. */
@@ -51,6 +59,7 @@ final class Nodes {
       }
     }
     names = Set.copyOf(idleNames);
+    given = Set.copyOf(endpoints);
   }
 
   void forgetLookUps() {
@@ -58,14 +67,31 @@ final class Nodes {
     doubted.clear();
   }
 
-  boolean isOfName(Node node) {
-    return names.contains(node.endpoint);
+  /** Whether its address may have passed to another cluster. */
+  boolean isOnlyRemembered(Node node) {
+    return names.contains(node.endpoint) || !given.contains(node.endpoint);
+  }
+
+  /** Replaces the fallbacks, best first. */
+  void learn(List<URI> endpoints) {
+    Loop.CALLBACKS.execute(() -> {
+      var found = endpoints.stream().flatMap(it -> lookUp(it, it.getHost()).stream().limit(1));
+      var nodes = found.toList();
+      loop.execute(() -> {
+        learnt.clear();
+        learnt.addAll(nodes);
+        learnt.removeIf(node -> line.stream().anyMatch(it -> it.address.equals(node.address)));
+      });
+    });
   }
 
   /**
    * Runs a step once a look-up, begun after the node showed this cluster, has given its address.
    */
   void whenStillNamed(Node node, long cluster, Scope scope, Runnable step) {
+    if (!given.contains(node.endpoint)) {
+      return;
+    }
     if (Long.valueOf(cluster).equals(confirmed.get(node))) {
       step.run();
       return;
@@ -89,13 +115,18 @@ final class Nodes {
     confirmed.remove(node);
   }
 
-  /** The node that was dialled longest ago, or null if its name has yet to be looked up. */
+  /**
+   * The node that was dialled longest ago, or null if its name has yet to be looked up. Once all
+   * have lately been tried, they take turns with the learnt ones, which may be behind a firewall.
+   */
   Node next() {
     List.copyOf(idleNames).forEach(this::refresh);
     if (line.isEmpty()) {
       return null;
     }
-    var node = line.get(0);
+    triedAt.values().removeIf(at -> Time.since(at) >= TRIES_LAST);
+    hasJustFallenBack = !hasJustFallenBack && !learnt.isEmpty() && triedAt.containsKey(line.get(0));
+    var node = (hasJustFallenBack ? learnt : line).get(0);
     putLast(node);
     return node;
   }
@@ -103,11 +134,14 @@ final class Nodes {
   void putLast(Node node) {
     if (line.remove(node)) {
       line.add(node);
+      triedAt.put(node, Time.now());
+    } else if (learnt.remove(node)) {
+      learnt.add(node);
     }
   }
 
   int size() {
-    return line.size();
+    return line.size() + learnt.size();
   }
 
   private void refresh(URI endpoint) {

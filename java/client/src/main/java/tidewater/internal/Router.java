@@ -36,6 +36,7 @@ public final class Router {
 
   private final List<Complaint> complaints = new ArrayList<>();
   private Link current;
+  private Learner learner;
   private final Signal hurried = new Signal();
   /** Null unless a search is on. */
   private Scope searching;
@@ -218,5 +219,9 @@ public final class Router {
     patience.forgetRoundTrip();
     link.entrance.begin();
     moved.fire();
+    if (learner == null && !settings.areFixed()) {
+      learner = new Learner(this);
+      learner.begin();
+    }
   }
 }

@@ -12,7 +12,7 @@ import tidewater.Plan;
 @ConfigurationProperties("tidewater")
 public record TidewaterProperties(String[] endpoints, Path ca, Path certificate, Path key,
     String user, String password, @DefaultValue("10s") Duration ttl, String service, String address,
-    String id) {
+    String id, boolean fixedEndpoints) {
   public TidewaterProperties {
     if (endpoints == null) {
       throw new IllegalArgumentException("set tidewater.endpoints");
@@ -24,6 +24,9 @@ public record TidewaterProperties(String[] endpoints, Path ca, Path certificate,
 
   Config config() {
     var config = new Config(String.join(",", endpoints));
+    if (fixedEndpoints) {
+      config.fixedEndpoints();
+    }
     if (ca != null) {
       config.ca(ca);
     }

@@ -108,7 +108,8 @@ class StarterTest {
   @Test
   void timedTryInAnOutageIsFalseWhateverTheClientsTimeout() throws Exception {
     try (var relay = new Relay(cluster.endpoints.get(0));
-        var client = new Client(new Config(relay.endpoint()).timeout(Duration.ofHours(1)));
+        var client =
+            new Client(new Config(relay.endpoint()).fixedEndpoints().timeout(Duration.ofHours(1)));
         var registry = new TidewaterLockRegistry(client, Duration.ofHours(1))) {
       registry.obtain("warm").lock();
       registry.obtain("warm").unlock();
@@ -142,7 +143,8 @@ class StarterTest {
   @Test
   void lostLockIsReportedAndCanBeTakenAgain() throws Exception {
     try (var relay = new Relay(cluster.endpoints.get(0)); var observer = start();
-        var application = start("tidewater.ttl=3s", "tidewater.endpoints=" + relay.endpoint())) {
+        var application = start("tidewater.ttl=3s", "tidewater.fixed-endpoints=true",
+            "tidewater.endpoints=" + relay.endpoint())) {
       var lock = application.getBean(TidewaterLockRegistry.class).obtain("job");
       lock.lock();
       long token = lock.grant().token();
@@ -158,7 +160,7 @@ class StarterTest {
   @Test
   void lockOutlastsItsApplicationsShutdownUntilItIsUnlocked() throws Exception {
     try (var rival = start(); var relay = new Relay(cluster.endpoints.get(0));
-        var timekeeper = new Client(new Config(relay.endpoint()))) {
+        var timekeeper = new Client(new Config(relay.endpoint()).fixedEndpoints())) {
       var application = start("tidewater.ttl=5s");
       var client = application.getBean(Client.class);
       var registry = application.getBean(TidewaterLockRegistry.class);
@@ -197,7 +199,8 @@ class StarterTest {
   @Test
   void leaderThatIsCutOffIsToldBeforeItsLockPassesOn() throws Exception {
     try (var relay = new Relay(cluster.endpoints.get(0)); var observer = start();
-        var application = start("tidewater.endpoints=" + relay.endpoint())) {
+        var application =
+            start("tidewater.fixed-endpoints=true", "tidewater.endpoints=" + relay.endpoint())) {
       var revoked = new CompletableFuture<Void>();
       var candidate = new DefaultCandidate("a", "job") {
         @Override
@@ -220,7 +223,8 @@ class StarterTest {
   @Test
   void unlockInAnOutageReturnsBeforeTheLockPassesOn() throws Exception {
     try (var relay = new Relay(cluster.endpoints.get(0)); var observer = start();
-        var application = start("tidewater.endpoints=" + relay.endpoint())) {
+        var application =
+            start("tidewater.fixed-endpoints=true", "tidewater.endpoints=" + relay.endpoint())) {
       var lock = application.getBean(TidewaterLockRegistry.class).obtain("job");
       lock.lock();
       relay.cut();
