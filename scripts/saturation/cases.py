@@ -212,8 +212,8 @@ def edge_cases() -> dict[str, Case]:
             peer_packet_cost=0.05,
         )
         for name, it in troubles.items():
-            late = ("clock_late_s", 4 if it else 1)
-            targets = (("lost", 0), ("unready", 0), late)
+            late = (("dead_late_s", 4 if it else 1),) * base.after_blip
+            targets = (("lost", 0), ("unready", 0), *late)
             cases[f"edges-{name}:{client}"] = replace(base, troubles=it, targets=targets)
     # The seven that are well could hold the fleet, with a tenth to spare.
     cases["edges-few-files:drill"] = replace(cases["edges-unequal:drill"], descriptors=800)

@@ -22,7 +22,8 @@ MEANINGS = {
     "ready_p99_s": "",
     "put_p50_ms": "of the Go fleet's background writes",
     "lost": "live sessions: deleted by the cluster or given up by their clients, whichever is more",
-    "clock_late_s": "the most that the lease clock lost in 10 s, and so delayed dead holders' ends",
+    "clock_late_s": "the most that the lease clock lost in 10 s, grace included",
+    "dead_late_s": "how long after its TTL the dead fleet's last lease ended",
     "doubts": "times that a session of the module was in doubt",
     "doubts_after": "those after the shortage had ended",
     "dials": "connections opened for each instance",
@@ -172,6 +173,8 @@ def work_out(outcome: Outcome) -> Figures:
     figures = start_figures(outcome) | traffic_figures(outcome) | rig_figures(outcome)
     figures["lost"] = max(outcome.sessions_deleted, testimony.sessions_given_up)
     figures["clock_late_s"] = max(it.clock_late_s for it in outcome.samples)
+    if outcome.dead_late_s is not None:
+        figures["dead_late_s"] = outcome.dead_late_s
     figures["wrong_answers"] = testimony.wrong_answers.total()
     if testimony.put_seconds:
         figures["put_p50_ms"] = 1000 * quantile(testimony.put_seconds, 0.5)

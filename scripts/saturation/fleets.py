@@ -22,6 +22,7 @@ REPORT_LIMIT_S = 90
 LAUNCH_S = 2
 # The fleet that dies in a blip starts this fast, with the limits lifted.
 DEAD_FLEET_RAMP_S, DEAD_FLEET_LIFETIME_S = 8, 12
+TTL_S = 8
 DRILL_PORT = 7400
 GO_FLAGS = {"etcd": [], "options": ["-dial-options"], "module": ["-module"]}
 # The drill's checks that a slow cluster fails. Its others find wrong answers.
@@ -73,13 +74,15 @@ class Fleet:
     processes: list[subprocess.Popen[str]] = field(default_factory=list)
     # The Unix time at which its first instance is due.
     began: float = 0
+    # The same for the fleet that died before it, if there was one.
+    dead_began: float | None = None
 
     def start(self) -> None:
         """Returns shortly before `began`."""
         raise NotImplementedError
 
-    def status_prefix(self) -> str:
-        """Returns the prefix under which each session has one key."""
+    def status_prefix(self, began: float) -> str:
+        """Returns the prefix under which each session of the fleet that `began` then has a key."""
         raise NotImplementedError
 
     def testify(self) -> Testimony:
@@ -115,6 +118,7 @@ class GoFleet(Fleet):
         if case.after_blip:
             dead = replace(case, ramp_s=DEAD_FLEET_RAMP_S, client="module", fleet_flags="")
             self.processes = self._play(dead, DEAD_FLEET_LIFETIME_S, "dead")
+            self.dead_began = self.began
             self.began += DEAD_FLEET_LIFETIME_S + 0.5
             time.sleep(self.began - LAUNCH_S - time.time())
             self.check_alive()
@@ -132,9 +136,9 @@ class GoFleet(Fleet):
             for n, it in enumerate(self.machines(), 1)
         ]
 
-    def status_prefix(self) -> str:
+    def status_prefix(self, began: float) -> str:
         # gofleet names a fleet by its start, in base 36.
-        rest, name = int(round(self.began, 3)), ""
+        rest, name = int(round(began, 3)), ""
         while rest:
             rest, digit = divmod(rest, 36)
             name = "0123456789abcdefghijklmnopqrstuvwxyz"[digit] + name
@@ -191,7 +195,7 @@ class DrillFleet(Fleet):
             time.sleep(0.01)
         self.began = time.time() + 0.5
 
-    def status_prefix(self) -> str:
+    def status_prefix(self, began: float) -> str:
         return "/rig/fleet/status/"
 
     def testify(self) -> Testimony:

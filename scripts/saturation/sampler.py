@@ -4,6 +4,7 @@ import base64
 import contextlib
 import http.client
 import json
+import math
 import os
 import threading
 import time
@@ -12,7 +13,7 @@ from dataclasses import dataclass
 from machine_sampler import read_cpu, read_tcp, read_threads
 
 from .cluster import Cluster, Node
-from .fleets import Fleet
+from .fleets import DEAD_FLEET_LIFETIME_S, TTL_S, Fleet
 from .network import Network, Traffic
 
 LINES = ("tidewater_connections_waiting", "tidewater_handshakes_waiting")
@@ -57,7 +58,11 @@ class Sampler:
             threading.Thread(target=self._keep_scraping, args=[node], daemon=True).start()
         # Threads that have ended stay here, so that the sums never fall.
         self._fleet_threads: dict[str, list[float]] = {}
-        self._deletions = Deletions(cluster, fleet.status_prefix(), self._is_finished)
+        self._deletions = Deletions(cluster, fleet.status_prefix(fleet.began), self._is_finished)
+        self._expiries = None
+        if fleet.dead_began:
+            dead = fleet.status_prefix(fleet.dead_began)
+            self._expiries = Deletions(cluster, dead, self._is_finished)
 
     def read(self) -> Sample:
         nodes, machines = self._cluster.serving(), self._fleet.machines()
@@ -80,6 +85,13 @@ class Sampler:
 
     def sessions_deleted(self) -> int:
         return self._deletions.total()
+
+    def dead_late_s(self) -> float | None:
+        """Returns how long after its TTL the last lease of a dead fleet ended."""
+        if not self._expiries or not self._fleet.dead_began:
+            return None
+        due = self._fleet.dead_began + DEAD_FLEET_LIFETIME_S + TTL_S
+        return self._expiries.last_at - due if self._expiries.total() else math.inf
 
     def close(self) -> None:
         self._is_finished.set()
@@ -111,11 +123,11 @@ def ran_s(threads: dict[str, list[float]]) -> float:
 class Deletions:
     """Counts the deletions under a prefix, by a watch on a voter.
 
-    Nobody in the fleet dies, so each is a live session that was lost, even if its client never hears.
+    In a live fleet each is a session that was lost, even if its client never hears.
     """
 
     def __init__(self, cluster: Cluster, prefix: str, is_finished: threading.Event) -> None:
-        self.count = 0
+        self.count, self.last_at = 0, 0.0
         self._cluster, self._node = cluster, cluster.untroubled_voter()
         self._is_finished, self._has_gap = is_finished, False
         end = prefix[:-1] + chr(ord(prefix[-1]) + 1)
@@ -146,5 +158,5 @@ class Deletions:
         if reply.get("created") and not self._next_revision:
             self._next_revision = int(reply["header"]["revision"]) + 1
         for event in reply.get("events", []):
-            self.count += 1
+            self.count, self.last_at = self.count + 1, time.time()
             self._next_revision = int(event["kv"]["mod_revision"]) + 1

@@ -33,6 +33,7 @@ class Outcome:
     samples: list[Sample]
     testimony: Testimony
     sessions_deleted: int
+    dead_late_s: float | None
 
 
 def run(case: Case, build: Build, group: Group, keep: Path | None) -> Outcome:
@@ -66,7 +67,7 @@ def run(case: Case, build: Build, group: Group, keep: Path | None) -> Outcome:
         time.sleep(1)
         deleted = sampler.sessions_deleted()
         (folder / "samples.json").write_text(json.dumps([asdict(it) for it in samples]))
-        return Outcome(case, samples, fleet.testify(), deleted)
+        return Outcome(case, samples, fleet.testify(), deleted, sampler.dead_late_s())
 
 
 def keep_files(folder: Path, into: Path) -> None:
