@@ -13,7 +13,7 @@ use tidewater_wire::NodeId;
 use crate::clock::Loads;
 use crate::context::Context;
 use crate::feed::gossip::TopologyGossip;
-use crate::health::{LagMonitor, Report, Symptom};
+use crate::health::{LAGGING, LagMonitor, LinkMonitor, Report, Symptom};
 use crate::proto::Load;
 pub use crate::proto::{EdgeAdvice, EdgeReport};
 use crate::voter::grants::Grants;
@@ -22,6 +22,9 @@ use crate::{Config, Limits, Listing, Profile, Seed, Topology};
 pub struct EdgeMonitor {
     cx: Context,
     lag: LagMonitor,
+    /// Only for its count of missed beats.
+    beats: LinkMonitor,
+    next_beat: Duration,
     loads: Loads,
     gossip: TopologyGossip,
     grants: Grants,
@@ -78,6 +81,8 @@ impl EdgeMonitor {
             loads: Loads::new(&cx.timing),
             cx,
             lag: LagMonitor::default(),
+            beats: LinkMonitor::default(),
+            next_beat: now,
             gossip,
             grants: Grants::default(),
             voters: 1,
@@ -108,7 +113,15 @@ impl EdgeMonitor {
             && signs.source.is_none()
             && staleness >= timing.replica.source_silent_after + timing.health.read_probe_gap;
 
-        (self.lag.link, self.lag.apply) = (signs.round_trip, signs.backlog);
+        if callers_now >= self.next_beat {
+            let heartbeat = self.cx.config.heartbeat;
+            self.next_beat = callers_now + heartbeat;
+            self.beats.beat(callers_now, heartbeat, &[], None);
+        }
+        // One that is paused again and again lags, though it is prompt whenever it looks.
+        let stutters = self.beats.missed_beats() >= timing.election.late_beats;
+        self.lag.link = signs.round_trip.max(LAGGING * u32::from(stutters));
+        self.lag.apply = signs.backlog;
         let queued = (signs.renewal_wait).saturating_sub(self.grants.usual_sync() * 2);
         self.lag.note_renewal_delay(now, queued, &timing.health);
         self.lag.observe(now, self.is_current, &timing.health);

@@ -77,9 +77,9 @@ pub async fn choose(shared: &Shared, left: Option<&Url>) -> anyhow::Result<Sourc
         }
         dials.push(dial(place, REDIAL));
     }
-    let (prospects, now) = (shared.vitals.prospects.lock(), uptime());
+    let prospects = shared.vitals.prospects.lock();
     let ranked = offers.into_iter().map(|it| {
-        let cost = prospects.cost_of_joining(it.place, rand::random(), now);
+        let cost = prospects.cost_of_joining(it.place, rand::random());
         ((left == Some(&it.url), cost), it)
     });
     let best = ranked.reduce(|best, it| if it.0 < best.0 { it } else { best });
@@ -89,13 +89,13 @@ pub async fn choose(shared: &Shared, left: Option<&Url>) -> anyhow::Result<Sourc
 /// A source that would cost this edge less than the `present` one does.
 pub async fn better_than(shared: &Shared, present: usize) -> Option<Source> {
     let prospects = &shared.vitals.prospects;
-    let place = (prospects.lock()).better_than(present, rand::random, uptime())?;
+    let place = (prospects.lock()).better_than(present, rand::random)?;
     let source = timeout(OTHER_SOURCES, dial(shared, place))
         .await
         .ok()?
         .ok()?;
     // Its offer shows whether other edges have just gone there.
-    let gains = prospects.lock().gain(present, place, uptime()) > 0.0;
+    let gains = prospects.lock().gain(present, place) > 0.0;
     (gains && matches!(judge(shared, &source.offer), Ok(None))).then_some(source)
 }
 
@@ -112,7 +112,7 @@ async fn dial(shared: &Shared, place: usize) -> io::Result<Source> {
     };
     let offer = timeout(OFFER_TIMEOUT, offer).await??;
     let prospect = Prospect::decode(&offer.prospect[..]).map_err(invalid)?;
-    (shared.vitals.prospects.lock()).hear(place, prospect, Duration::ZERO, uptime());
+    (shared.vitals.prospects.lock()).hear(place, prospect, uptime());
     Ok(Source {
         place,
         url: url.clone(),

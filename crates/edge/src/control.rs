@@ -110,9 +110,8 @@ async fn take_echoes(
         let echo: Echo = receive(reader).await?;
         let now = Instant::now();
         let trip = (now - opened).saturating_sub(Duration::from_micros(echo.stamp));
-        let waited = path.wait_in(trip, now);
-        vitals.queueing.observe(waited, now);
-        (vitals.prospects.lock()).hear(place, echo.prospect, waited, uptime());
+        vitals.queueing.observe(path.wait_in(trip, now), now);
+        (vitals.prospects.lock()).hear(place, echo.prospect, uptime());
         if let Some(advice) = echo.advice {
             vitals.monitor.lock().take_advice(advice);
         }

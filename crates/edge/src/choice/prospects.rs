@@ -6,7 +6,7 @@
 //! |---|---|
 //! | Feeds edges | Their number |
 //! | Leads | One share more, so it feeds edges only when followers are behind |
-//! | Is behind, or answers late | One share for each 250 ms |
+//! | Is behind, or silent | One share for each 250 ms, beyond what the best have lately lagged |
 //! | Is in another site | More than all the edges together |
 //!
 //! The present source is judged by its lag now, and the others by their worst of late. So edges leave
@@ -67,15 +67,12 @@ impl Prospects {
         }
     }
 
-    /// Takes an answer that `waited` so much longer than usual on its way.
-    pub fn hear(&mut self, place: usize, prospect: Prospect, waited: Duration, now: Duration) {
+    /// How late an answer comes does not count, since that is more often the edge's own doing.
+    pub fn hear(&mut self, place: usize, prospect: Prospect, now: Duration) {
         let known = &mut self.known[place];
         let passed = now.saturating_sub(std::mem::replace(&mut known.heard_at, now));
         let kept = |memory| (-passed.div_duration_f64(memory)).exp();
-        let (lag, old) = (
-            Duration::from_micros(prospect.lag) + waited,
-            kept(AVERAGED_OVER),
-        );
+        let (lag, old) = (Duration::from_micros(prospect.lag), kept(AVERAGED_OVER));
         known.lag = known.lag.mul_f64(old) + lag.mul_f64(1.0 - old);
         known.worst = known.lag.max(known.worst.mul_f64(kept(REMEMBERED_FOR)));
         known.prospect = prospect;
@@ -85,31 +82,27 @@ impl Prospects {
         self.known[place].prospect = Prospect::default();
     }
 
-    /// A source's lag now, and its worst of late.
-    pub fn lags(&self, place: usize, now: Duration) -> (Duration, Duration) {
-        let known = &self.known[place];
+    /// A source's lag now, and its worst of late. Silence counts once another has been heard.
+    pub fn lags(&self, place: usize) -> (Duration, Duration) {
+        let latest = self.known.iter().map(|it| it.heard_at).max();
+        let (known, now) = (&self.known[place], latest.unwrap_or_default());
         let lag = (known.lag).max(now.saturating_sub(known.heard_at + 2 * self.heartbeat));
         (lag, lag.max(known.worst))
     }
 
     /// For an edge without a source. `chance`, from 0 to 1, spreads those that choose together.
-    pub fn cost_of_joining(&self, place: usize, chance: f64, now: Duration) -> f64 {
-        self.cost(place, 1, self.lags(place, now).1) + chance
+    pub fn cost_of_joining(&self, place: usize, chance: f64) -> f64 {
+        self.cost(place, 1, self.lags(place).1) + chance
     }
 
     /// Where an edge that is fed from `present` should now go, if anywhere. Ask a few times a second.
-    pub fn better_than(
-        &self,
-        present: usize,
-        mut chance: impl FnMut() -> f64,
-        now: Duration,
-    ) -> Option<usize> {
+    pub fn better_than(&self, present: usize, mut chance: impl FnMut() -> f64) -> Option<usize> {
         if !self.known[present].prospect.is_serving {
             return None;
         }
         let (place, gain) = (0..self.known.len())
             .filter(|&it| it != present && self.known[it].prospect.is_serving)
-            .map(|it| (it, self.gain(present, it, now)))
+            .map(|it| (it, self.gain(present, it)))
             .filter(|&(_, gain)| gain > 0.0)
             .map(|(it, gain)| (it, gain, gain * chance()))
             .max_by(|a, b| a.2.total_cmp(&b.2))
@@ -118,9 +111,21 @@ impl Prospects {
     }
 
     /// What a move would save, beyond half an edge.
-    pub fn gain(&self, present: usize, other: usize, now: Duration) -> f64 {
-        let staying = self.cost(present, 0, self.lags(present, now).0);
-        staying - self.cost_of_joining(other, 0.0, now) - 0.5 / self.share()
+    pub fn gain(&self, present: usize, other: usize) -> f64 {
+        let staying = self.cost(present, 0, self.lags(present).0);
+        staying - self.cost_of_joining(other, 0.0) - 0.5 / self.share()
+    }
+
+    /// The leader usually lags least, so the second best sets the standard.
+    fn tolerated(&self) -> Duration {
+        let serving = self.known.iter().filter(|it| it.prospect.is_serving);
+        let mut worsts = Vec::from_iter(serving.map(|it| it.worst));
+        worsts.sort_unstable();
+        TOLERATED
+            + worsts
+                .get(usize::from(worsts.len() > 2))
+                .copied()
+                .unwrap_or_default()
     }
 
     fn share(&self) -> f64 {
@@ -139,7 +144,7 @@ impl Prospects {
         let is_far = !self.site.is_empty() && self.site != it.site;
         (f64::from(it.edges) + f64::from(newcomers)) / self.share()
             + f64::from(u8::from(it.is_leader))
-            + (lag.saturating_sub(TOLERATED)).div_duration_f64(LAG_PER_SHARE)
+            + (lag.saturating_sub(self.tolerated())).div_duration_f64(LAG_PER_SHARE)
             + f64::from(u8::from(is_far)) * (self.known.len() + 1) as f64
     }
 }
@@ -187,11 +192,10 @@ mod tests {
                         site: String::new(),
                         lag: u64::from(lag_ms(place, edges) + self.rng.random_range(0..40)) * 1000,
                     };
-                    (self.prospects).hear(place, prospect, Duration::ZERO, self.now);
+                    (self.prospects).hear(place, prospect, self.now);
                 }
                 for place in self.places.iter_mut().skip(beat % 2).step_by(2) {
-                    let better =
-                        (self.prospects).better_than(*place, || self.rng.random(), self.now);
+                    let better = (self.prospects).better_than(*place, || self.rng.random());
                     moves += usize::from(better.is_some());
                     *place = better.unwrap_or(*place);
                 }
@@ -227,6 +231,17 @@ mod tests {
         let mut fleet = Fleet::on((0..60).map(|it| it % 4));
         let moves = fleet.run(60, |place, edges| u32::from(place == 0 && edges > 5) * 1000);
         assert!(moves < 60, "{moves}");
+    }
+
+    #[test]
+    fn stalls_that_all_followers_have_in_turn_move_few() {
+        let mut fleet = Fleet::on((0..60).map(|it| it % 4));
+        let mut moves = 0;
+        for turn in 0..60 {
+            moves += fleet.run(1, |place, _| u32::from(place == turn % 4) * 400);
+            moves *= usize::from(turn >= 12);
+        }
+        assert!(moves < 24, "{moves}");
     }
 
     #[test]
