@@ -50,7 +50,7 @@ class Case:
     replicas: int = 8
     # Whether those are edges.
     edges: bool = False
-    # The limit on open files of each that serves. 0 leaves it as it is.
+    # The limit on open files of the first two of those. 0 leaves it as it is.
     descriptors: int = 0
     mutual_tls: bool = False
     history: str = "6s"
@@ -215,8 +215,9 @@ def edge_cases() -> dict[str, Case]:
             late = (("dead_late_s", 4 if it else 1),) * base.after_blip
             targets = (("lost", 0), ("unready", 0), *late)
             cases[f"edges-{name}:{client}"] = replace(base, troubles=it, targets=targets)
-    # The seven that are well could hold the fleet, with a tenth to spare.
-    cases["edges-few-files:drill"] = replace(cases["edges-unequal:drill"], descriptors=800)
+        cases[f"edges-few-files:{client}"] = replace(
+            cases[f"edges-failover:{client}"], descriptors=600
+        )
     return cases
 
 

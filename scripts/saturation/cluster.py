@@ -181,7 +181,7 @@ class Cluster:
             flags += [side + flag for flag in [*files, "client-cert-auth"]]
         flags += ["--allow-unauthenticated", *role, *shlex.split(case.serve_flags)]
         pinned = ["taskset", "-c", str(next(self._cores))]
-        if case.descriptors and not (is_voter and case.replicas):
+        if case.descriptors and machine.name in ("r0", "r1"):
             pinned += ["prlimit", f"--nofile={case.descriptors}"]
         command = [*group.enter(), *machine.enter(), *pinned, str(self._server), "serve", *flags]
         with open(self._folder / f"{machine.name}.log", "w") as log:

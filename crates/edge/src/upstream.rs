@@ -182,7 +182,7 @@ impl<'a> Upstream<'a> {
     async fn find_better(&self, link: &Link, place: usize) -> Source {
         loop {
             sleep(rand::random_range(LOOK_AROUND)).await;
-            let (lag, worst) = self.shared.vitals.prospects.lock().lags(place, uptime());
+            let (lag, worst) = self.shared.vitals.prospects.lock().lags(place);
             let patience = (MOVE_STALL + 4 * worst).min(LONGEST_MOVE_STALL);
             let must_leave = lag >= INTOLERABLE_LAG;
             let oldest = self.shared.outbox.lock().questions.oldest_effect();

@@ -117,7 +117,9 @@ impl Server {
     }
 
     pub async fn place_clients(self: Arc<Self>) {
-        self.placing.run(&*self.backend, &self.load).await;
+        self.placing
+            .run(&*self.backend, &self.load, &self.connection_limit)
+            .await;
     }
 
     pub async fn track_replicas(self: Arc<Self>) {

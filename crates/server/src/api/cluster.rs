@@ -7,6 +7,7 @@ use tidewater_wire::{NodeId, Status, errors, pb};
 use crate::{
     call::{Answer, Call, FullCall},
     config::Url,
+    resources::placing::FULL_DELAY,
 };
 
 pub(super) async fn list(
@@ -31,10 +32,12 @@ pub(super) async fn list(
 
 fn replicas(topology: &[Listing], most: u32) -> impl Iterator<Item = pb::Member> {
     let all = topology.iter().filter(|listing| listing.is_replica);
+    let has_room = |it: &&Listing| {
+        it.is_fit() && !it.is_stopped() && u128::from(it.queue_delay_ms) < FULL_DELAY.as_millis()
+    };
     let chosen = match (most as usize).min(topology.len()) {
         0 => all.collect(),
-        most => (all.filter(|replica| replica.is_fit() && !replica.is_stopped()))
-            .sample(&mut rand::rng(), most),
+        most => all.filter(has_room).sample(&mut rand::rng(), most),
     };
     chosen.into_iter().map(
         |Listing {

@@ -20,6 +20,8 @@ const LEAST_DESCRIPTORS: u64 = 512;
 const MAX_CONNECTIONS: u64 = 1 << 20;
 /// Shedding starts when fewer than one permit in this many is free.
 const CROWDED_RATIO: usize = 50;
+/// Newcomers are sent to other nodes from here, which leaves room for the sessions of one that dies.
+const FILLING_RATIO: usize = 10;
 const LINGER_STEP: Duration = Duration::from_millis(100);
 
 /// The number of client connections that descriptors and memory leave room for.
@@ -79,8 +81,16 @@ impl ConnectionLimit {
     }
 
     pub fn is_near(&self) -> bool {
+        self.has_under_one_in(CROWDED_RATIO)
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.has_under_one_in(FILLING_RATIO)
+    }
+
+    fn has_under_one_in(&self, ratio: usize) -> bool {
         let allowed = self.allowed.load(Relaxed);
-        allowed.saturating_sub(self.taken()) <= allowed / CROWDED_RATIO
+        allowed.saturating_sub(self.taken()) <= allowed / ratio
     }
 
     /// Lets a connection that has ended wait, for as long as no new one needs its descriptor.

@@ -16,9 +16,11 @@ use tidewater_flow::placement::{
 use tidewater_node::{Shedding, Topology};
 use tokio::{sync::watch, time::sleep};
 
-use super::load::Load;
+use super::{connection_limit::ConnectionLimit, load::Load};
 use crate::backend::{Backend, Report};
 
+/// A node that will soon close new connections claims this delay, so that it is given no more.
+pub(crate) const FULL_DELAY: Duration = Duration::from_secs(2);
 const STEP_EVERY: Duration = Duration::from_millis(100);
 const STEPS_PER_LOG_LINE: u32 = 10;
 
@@ -63,12 +65,12 @@ impl Placing {
     }
 
     /// Never returns.
-    pub async fn run(&self, backend: &dyn Backend, load: &Load) {
+    pub async fn run(&self, backend: &dyn Backend, load: &Load, limit: &ConnectionLimit) {
         let (mut logged, mut permit, mut topology) = (0, Permit::default(), Topology::default());
         loop {
             for _ in 0..STEPS_PER_LOG_LINE {
                 sleep(STEP_EVERY).await;
-                self.step(backend, load, &mut permit, &mut topology);
+                self.step(backend, load, limit, &mut permit, &mut topology);
             }
             let moved = self.placer.lock().moved;
             if moved > logged {
@@ -78,7 +80,14 @@ impl Placing {
         }
     }
 
-    fn step(&self, backend: &dyn Backend, load: &Load, permit: &mut Permit, last: &mut Topology) {
+    fn step(
+        &self,
+        backend: &dyn Backend,
+        load: &Load,
+        limit: &ConnectionLimit,
+        permit: &mut Permit,
+        last: &mut Topology,
+    ) {
         let (now, health) = (Instant::now(), *backend.health().borrow());
         let topology = backend.topology();
         let own = (topology.iter()).find(|it| it.profile.member == backend.id().0);
@@ -99,6 +108,7 @@ impl Placing {
         let counts = Counts {
             sessions: self.sessions.load(Relaxed),
             is_stopped: permit.sickness() == Some(Sickness::Lossy),
+            delay: FULL_DELAY * u32::from(limit.is_filling()),
             ..Counts::default()
         };
         let shards = load.shards.iter().map(|shard| *shard.flow.lock());
