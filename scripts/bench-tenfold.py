@@ -32,7 +32,7 @@ from node_pages import fetch, parse_metrics
 from run_progress import REPORT_INTERVAL_S, Announcer, follow
 
 VOTERS = 5
-CLIENT_PORT, PEER_PORT, DRILL_PORT = 2379, 2380, 7400
+CLIENT_PORT, PEER_PORT, METRICS_PORT, DRILL_PORT = 2379, 2380, 2381, 7400
 FAULT_AT_S = 6
 REPLICAS_READY_WITHIN_S = 120
 # Nodes stop after this long, even if they never hear from the coordinator.
@@ -47,22 +47,62 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("--hosts", nargs="+", required=True, help="every machine's name or IPv4 address")
-    add("--index", type=int, required=True, help="this machine's place in --hosts, from 0")
+    add(
+        "--hosts", nargs="+", required=True, help="every machine's name or IPv4 address"
+    )
+    add(
+        "--index",
+        type=int,
+        required=True,
+        help="this machine's place in --hosts, from 0",
+    )
     add("--instances", type=int, default=400_000)
     add("--replicas", type=int, default=80)
     add("--edges", action="store_true", help="run the replicas' machines as edges")
-    add("--generators", type=int, default=2, help="processes on each generators' machine")
-    add("--failover", action="store_true", help="kill the leader and a fifth of the replicas")
+    add(
+        "--generators",
+        type=int,
+        default=2,
+        help="processes on each generators' machine",
+    )
+    add(
+        "--failover",
+        action="store_true",
+        help="kill the leader and a fifth of the replicas",
+    )
     add("--tidewater", default="target/release/tidewater")
-    add("--server", help="another build for the nodes; the drill is still --tidewater's")
-    add("--data", type=Path, required=True, help="an existing folder for the node's data")
-    add("--out", type=Path, required=True, help="a folder for logs, metrics and the report")
-    add("--serve-flags", type=shlex.split, default=[], help="as in --serve-flags='--flag value'")
-    add("--drill-flags", type=shlex.split, default=[], help="likewise, for the fleet and timing")
+    add(
+        "--server", help="another build for the nodes; the drill is still --tidewater's"
+    )
+    add(
+        "--data",
+        type=Path,
+        required=True,
+        help="an existing folder for the node's data",
+    )
+    add(
+        "--out",
+        type=Path,
+        required=True,
+        help="a folder for logs, metrics and the report",
+    )
+    add(
+        "--serve-flags",
+        type=shlex.split,
+        default=[],
+        help="as in --serve-flags='--flag value'",
+    )
+    add(
+        "--drill-flags",
+        type=shlex.split,
+        default=[],
+        help="likewise, for the fleet and timing",
+    )
     args = parser.parse_args()
     if args.replicas < 1 or len(args.hosts) < VOTERS + args.replicas + 2:
-        parser.error("--hosts must list five voters, the replicas, and at least two more machines")
+        parser.error(
+            "--hosts must list five voters, the replicas, and at least two more machines"
+        )
     if not 0 <= args.index < len(args.hosts):
         parser.error("--index is not a place in --hosts")
     args.voter_hosts = args.hosts[:VOTERS]
@@ -82,7 +122,10 @@ def urls(hosts: list[str], port: int) -> str:
 @contextlib.contextmanager
 def running(command: list[str], log: Path) -> Iterator[subprocess.Popen[bytes]]:
     """Runs `command` during the block, and then replaces its log with the gzipped two ends."""
-    with log.open("wb") as file, subprocess.Popen(command, stdout=file, stderr=file) as process:
+    with (
+        log.open("wb") as file,
+        subprocess.Popen(command, stdout=file, stderr=file) as process,
+    ):
         try:
             yield process
         finally:
@@ -96,8 +139,12 @@ def running(command: list[str], log: Path) -> Iterator[subprocess.Popen[bytes]]:
 
 def update_metrics(host: str, metrics: dict[str, float]) -> None:
     """Reads a node's series, without histogram buckets and labelled series that were always zero."""
-    for series, value in parse_metrics(fetch(url(host, CLIENT_PORT) + "/metrics") or "").items():
-        if SAMPLED_SERIES.match(series) and (value or "{" not in series or series in metrics):
+    for series, value in parse_metrics(
+        fetch(url(host, METRICS_PORT) + "/metrics") or ""
+    ).items():
+        if SAMPLED_SERIES.match(series) and (
+            value or "{" not in series or series in metrics
+        ):
             metrics[series] = round(value, 3)
 
 
@@ -106,6 +153,8 @@ def serve_command(args: argparse.Namespace, data: str) -> list[str]:
     command = [args.server or args.tidewater, "serve", f"--name=n{args.index}"]
     for flag in "listen-client-urls", "advertise-client-urls":
         command.append(f"--{flag}={url(host, CLIENT_PORT)}")
+    # On the client port, a sample would wait in line with the fleet.
+    command.append(f"--listen-metrics-urls={url(host, METRICS_PORT)}")
     if args.edges and args.index >= VOTERS:
         command.append(f"--edge-of={urls(args.voter_hosts, PEER_PORT)}")
         return [*command, "--allow-unauthenticated", *args.serve_flags]
@@ -113,8 +162,14 @@ def serve_command(args: argparse.Namespace, data: str) -> list[str]:
     for flag in "listen-peer-urls", "initial-advertise-peer-urls":
         command.append(f"--{flag}={url(host, PEER_PORT)}")
     if args.index < VOTERS:
-        members = (f"n{at}={url(voter, PEER_PORT)}" for at, voter in enumerate(args.voter_hosts))
-        command += [f"--initial-cluster={','.join(members)}", "--initial-cluster-state=new"]
+        members = (
+            f"n{at}={url(voter, PEER_PORT)}"
+            for at, voter in enumerate(args.voter_hosts)
+        )
+        command += [
+            f"--initial-cluster={','.join(members)}",
+            "--initial-cluster-state=new",
+        ]
     else:
         command.append(f"--replica-of={urls(args.voter_hosts, PEER_PORT)}")
     return [*command, "--allow-unauthenticated", *args.serve_flags]
@@ -142,12 +197,19 @@ def run_node(args: argparse.Namespace) -> int:
     with (
         tempfile.TemporaryDirectory(dir=args.data) as data,
         running(serve_command(args, data), args.out / f"n{args.index}.log") as node,
-        sampling(samples_path(args, role), [node.pid], args.data, read_metrics_and_note_leader),
+        sampling(
+            samples_path(args, role),
+            [node.pid],
+            args.data,
+            read_metrics_and_note_leader,
+        ),
     ):
 
         def inject_fault(blip_at: float) -> None:
             if args.failover and is_doomed:
-                print(f"killing this {role} at {time.time() - blip_at:.2f} s, as planned")
+                print(
+                    f"killing this {role} at {time.time() - blip_at:.2f} s, as planned"
+                )
                 killed.set()
                 node.kill()
 
@@ -164,7 +226,10 @@ def run_node(args: argparse.Namespace) -> int:
             if is_over.wait(1):
                 return 0
         if not killed.is_set():
-            print(f"the run did not end; the node's exit code is {node.poll()}", file=sys.stderr)
+            print(
+                f"the run did not end; the node's exit code is {node.poll()}",
+                file=sys.stderr,
+            )
     return int(not killed.is_set())
 
 
@@ -240,7 +305,10 @@ def run_generators(args: argparse.Namespace) -> int:
     with contextlib.ExitStack() as stack:
         generators = [
             stack.enter_context(
-                running([*command, f"--part={part}/{parts}"], args.out / f"generator{part}.log")
+                running(
+                    [*command, f"--part={part}/{parts}"],
+                    args.out / f"generator{part}.log",
+                )
             )
             for part in range(first, first + args.generators)
         ]
@@ -255,7 +323,11 @@ def main() -> int:
     args.out.mkdir(parents=True, exist_ok=True)
     if args.index < VOTERS + args.replicas:
         return run_node(args)
-    return run_coordinator(args) if args.index == VOTERS + args.replicas else run_generators(args)
+    return (
+        run_coordinator(args)
+        if args.index == VOTERS + args.replicas
+        else run_generators(args)
+    )
 
 
 if __name__ == "__main__":
