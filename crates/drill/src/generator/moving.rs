@@ -7,20 +7,24 @@
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use socket2::Socket;
 use tidewater_client::budget::{LONGEST_SILENCE, Patience, Traffic};
 use tidewater_wire::{Status, errors};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::channel::Channel;
 use super::instance::Instance;
 use super::session::UNANSWERED;
-use crate::access::{Backoff, Link, SILENT};
+use crate::access::{Backoff, CONNECT_TIMED_OUT, Link, SILENT};
+
+const DIAL_SPACING_GROWTH: u32 = 4;
+const LONGEST_DIAL_SPACING: Duration = Duration::from_millis(3200);
 
 /// A connection, and the endpoint that it leads to.
 pub(super) struct Stop {
@@ -76,7 +80,7 @@ impl Instance {
         };
         let asked = Instant::now();
         // Most answers come in this time, and then nothing is allocated.
-        sleep(self.route.patience.get().short(Duration::ZERO)).await;
+        sleep(self.short()).await;
         Box::pin(self.outwait_silence(link, asked)).await;
         Err(SILENT)
     }
@@ -155,22 +159,36 @@ impl Instance {
 
     /// At most two dials exist. The older is left to a node that may only be slow.
     async fn find_another_node(&self) {
-        let (mut dials, mut backoff) = (Vec::new(), Backoff::default());
+        let (mut dials, mut closed_ports) = (FuturesUnordered::new(), Backoff::default());
+        let mut wait = Duration::ZERO;
         loop {
-            dials.truncate(1);
-            let dial = self.dial_until_answered(self.route.next_endpoint());
-            dials.push(Box::pin(dial));
-            let wait = self.route.patience.get().short(Duration::ZERO);
-            let first = timeout(wait, select_all(&mut dials)).await;
-            match first.map(|(outcome, place, _)| (outcome, place)) {
-                Ok((Ok(stop), _)) => return self.route.next.set(Some(stop)),
-                Ok((Err(failure), place)) => {
-                    drop(dials.remove(place));
-                    backoff.wait(&failure).await;
+            // The libraries would knock. A dial costs more, and on full links many keep them full.
+            let next_wait = LONGEST_DIAL_SPACING.min(self.short().max(wait * DIAL_SPACING_GROWTH));
+            let mut next_dial = pin!(sleep(next_wait));
+            let mut younger = Box::pin(self.dial_until_answered(self.route.next_endpoint()));
+            let outcome = tokio::select! {
+                biased;
+                Some(Ok(stop)) = dials.next() => Some(Ok(stop)),
+                outcome = &mut younger => Some(outcome),
+                () = &mut next_dial => None,
+            };
+            match outcome {
+                Some(Ok(stop)) => return self.route.next.set(Some(stop)),
+                Some(Err(failure)) if !has_cost(&failure) => {
+                    closed_ports.wait(&failure).await;
+                    continue;
                 }
-                Err(_) => _ = self.spend(),
+                Some(Err(_)) => next_dial.await,
+                None if dials.is_empty() => dials.push(younger),
+                None => {}
             }
+            wait = next_wait;
+            self.spend();
         }
+    }
+
+    fn short(&self) -> Duration {
+        self.route.patience.get().short(Duration::ZERO)
     }
 
     async fn dial_until_answered(&self, endpoint: usize) -> Result<Stop, Status> {
@@ -178,4 +196,11 @@ impl Instance {
         let serves = stop.channel.probe(LONGEST_SILENCE).await?;
         serves.then_some(stop).ok_or(errors::REFUSED)
     }
+}
+
+/// Whether a failed dial may have reached a running node, and not just a closed port.
+fn has_cost(failure: &Status) -> bool {
+    [CONNECT_TIMED_OUT, SILENT, errors::REFUSED]
+        .iter()
+        .any(|it| failure.is(it))
 }
