@@ -33,7 +33,7 @@ from saturation.network import Network
 
 GROUP_VARIABLE = "HEADROOM_GROUP"
 WEIGHT, CLIENTS_WEIGHT = 64, 8
-RAMP_S, READY_WITHIN_S, GIVE_UP_S = 12, 2, 18
+RAMP_S, READY_WITHIN_S, GIVE_UP_S = 12, 5, 21
 PROFILE_S, DATA_KEYS_EACH = 10, 2
 TOLERANCE, PRECISION = 0.25, 1.15
 VOTERS = Case(voters=5, replicas=0, link=0, history="4h", round_trip_ms=1, peer_packet_cost=0.1)

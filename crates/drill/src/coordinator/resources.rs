@@ -19,7 +19,7 @@ const NAME_LIMIT: Duration = Duration::from_secs(2);
 /// A peak must last this many intervals.
 const PEAK_INTERVALS: usize = 2;
 /// A link's or a disk's capacity is unknown, so these count as full when work waits this long.
-const FULL_LINK_S: f64 = 0.05;
+const FULL_LINK_S: f64 = 0.02;
 const FULL_DISK_S: f64 = 0.25;
 const FULL_APPLY_S: f64 = 1.0;
 const MEBIBYTE: f64 = (1 << 20) as f64;
