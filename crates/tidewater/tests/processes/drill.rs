@@ -1,8 +1,7 @@
 //! The drill end to end, on fleets too small to load anything.
 
 mod client;
-mod headroom;
-mod verdicts;
+pub mod verdicts;
 
 use std::{fs, process::Command};
 

@@ -21,6 +21,7 @@ mod fleet;
 mod formats;
 mod freeze_guard;
 mod gateway;
+mod headroom;
 mod history;
 mod jobs;
 mod late_requests;

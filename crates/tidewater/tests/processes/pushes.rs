@@ -17,6 +17,10 @@ use tidewater_client::{
         pb,
     },
 };
+use tokio::{
+    io::{AsyncReadExt, copy},
+    net::{TcpListener, TcpStream},
+};
 
 use crate::{
     calls::{Caller, password},
@@ -271,6 +275,17 @@ async fn rival_pushes_stay_whole_and_are_made_once_while_the_leader_is_killed() 
     let client = cluster.client();
     let version = |name: usize| (name..name + 300).map(move |n| (n.to_string(), name.to_string()));
     let mut revisions = BTreeSet::new();
+    let template = "{% for name in keys('/pay/') %}{{ key('/pay/' ~ name) }} {% endfor %}\n\n";
+    fs::write(cluster.dir().join("in"), template).unwrap();
+    let mut render = cluster.tidewater(&[
+        "render",
+        "in:out",
+        "--watch",
+        "--settle=0",
+        "--reload=cat out >> seen",
+    ]);
+    render.current_dir(cluster.dir());
+    let _render = Background::start(render);
     for round in 0..3 {
         let folders = [0, 1, 2].map(|rival| folder(&cluster, version(3 * round + rival)));
         let start = |folder: PathBuf| {
@@ -309,6 +324,48 @@ async fn rival_pushes_stay_whole_and_are_made_once_while_the_leader_is_killed() 
             .collect();
         assert_eq!(values, [values[0]; 300]);
     }
+    let last = keys(&cluster)
+        .lines()
+        .next()
+        .unwrap()
+        .rsplit('\t')
+        .next()
+        .unwrap()
+        .to_owned()
+        + " ";
+    let seen = || fs::read_to_string(cluster.dir().join("seen")).unwrap_or_default();
+    eventually(async || seen().contains(&last.repeat(300))).await;
+    for line in seen().lines().filter(|line| !line.is_empty()) {
+        let values = Vec::from_iter(line.split_whitespace());
+        assert_eq!(values, [values[0]; 300], "render saw half of a push");
+    }
+}
+
+#[tokio::test]
+async fn a_push_whose_connection_breaks_half_way_changes_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let files = folder(&cluster, (0..1000).map(|n| (n.to_string(), [b'x'; 1000])));
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoints = format!("--endpoints={}", relay.local_addr().unwrap());
+    let pusher = Background::start(tidewater([
+        "apply",
+        files.to_str().unwrap(),
+        "/pay/",
+        "-m=why",
+        &endpoints,
+    ]));
+    let (mut client, _) = soon(relay.accept()).await.unwrap();
+    let mut node = TcpStream::connect(cluster.client_address(0)).await.unwrap();
+    let ((from_client, mut to_client), (mut from_node, mut to_node)) =
+        (client.split(), node.split());
+    let mut half = from_client.take(500_000);
+    tokio::select! {
+        sent = soon(copy(&mut half, &mut to_node)) => assert_eq!(sent.unwrap(), 500_000),
+        ended = copy(&mut from_node, &mut to_client) => panic!("{ended:?}"),
+    }
+    drop((pusher, node));
+    assert_eq!((keys(&cluster).as_str(), log(&cluster, "/").len()), ("", 0));
+    assert_eq!(revision_of(&mut apply(&cluster, &files, "/pay/")), "2");
 }
 
 #[tokio::test]

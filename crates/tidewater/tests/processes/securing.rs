@@ -71,7 +71,16 @@ async fn a_planned_cluster_is_secured_by_a_file_that_can_be_applied_again() {
     assert!(fail(&mut by("ops", "auth apply roles.toml --prune"), 1).contains("would lose"));
     assert_eq!(succeed(&mut by("ops", "auth apply roles.toml")), "");
 
-    drop(nodes.remove(0));
+    let status = json_lines(&succeed(&mut by("root", "status --json")));
+    let leader = status.iter().find(|it| it["role"] == "leader").unwrap();
+    drop(
+        nodes.remove(
+            leader["name"].as_str().unwrap()[1..]
+                .parse::<usize>()
+                .unwrap()
+                - 1,
+        ),
+    );
     fs::remove_file(dir.join("plan/users/billing/client.pem")).unwrap();
     assert_eq!(
         succeed(&mut plan("--user billing")),

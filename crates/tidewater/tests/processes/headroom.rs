@@ -15,8 +15,10 @@ use tidewater_client::{
 };
 use tokio::task::spawn_blocking;
 
-use super::verdicts::{leader, outcome, until};
-use crate::support::{TestCluster, fail, prefix, status, succeed, tidewater};
+use crate::{
+    drill::verdicts::{leader, outcome, until},
+    support::{TestCluster, fail, prefix, status, succeed, tidewater},
+};
 
 const FLEET: &str = r#"
 instances = 12
@@ -115,58 +117,6 @@ async fn a_fleet_is_described_through_a_failover_and_its_cluster_is_not_searched
     assert_eq!(revision().await, before);
 }
 
-#[tokio::test]
-async fn a_search_asks_for_a_bare_majority_and_leaves_nothing_behind() {
-    let mut cluster = TestCluster::start(3).await;
-    let (json, html) = (cluster.dir().join("r.json"), cluster.dir().join("r.html"));
-    let options = format!(
-        "--find-limit --up-to 1 --ready-within 30 --endpoints {}",
-        cluster.endpoints().join(",")
-    );
-    let mut command = like(
-        cluster.dir(),
-        &FLEET.replace("endpoints = 1", "endpoints = 2"),
-        &options,
-    );
-    command.arg("--json").arg(&json).arg("--html").arg(&html);
-    let search = until(command, "stop 1 of the followers now").await;
-    let follower = (leader(&cluster).await + 1) % 3;
-    cluster.kill(follower).unwrap();
-    let (code, report) = outcome(search).await;
-    assert_eq!(code, Some(0), "{report}");
-    assert_eq!(report.matches("HOLDS at least").count(), 2, "{report}");
-
-    let found: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
-    assert_eq!(
-        (&found[1]["workload"], &found[1]["is_limit"]),
-        (&"two-down".into(), &false.into())
-    );
-    let uses = found[1]["trials"][0]["uses"].as_array().unwrap();
-    for resource in [
-        "quota",
-        "descriptors",
-        "memory",
-        "cpu",
-        "client_thread",
-        "link",
-        "disk",
-        "apply",
-    ] {
-        assert!(
-            uses.iter().any(|it| it["resource"] == resource),
-            "{resource}"
-        );
-    }
-    assert!(fs::read_to_string(html).unwrap().contains("<circle"));
-
-    let client = cluster.client();
-    let list: pb::LeaseLeasesResponse = client.read(Method::LeaseLeases, &()).await.unwrap();
-    assert_eq!(
-        (list.leases.len(), status(&client).await.node.unwrap().keys),
-        (0, 0)
-    );
-}
-
 #[test]
 fn a_fleet_that_would_fill_the_quota_is_not_loaded() {
     let folder = tempfile::tempdir().unwrap();
@@ -214,5 +164,62 @@ async fn every_client_plays_a_fleet_with_few_candidates_and_one_with_nothing_but
     }
     for run in runs {
         assert!(run.await.unwrap().contains("\nPASSED blip of 12 instances"));
+    }
+}
+
+/// CI runs tests of that name one at a time, since an election would fail them.
+mod drill {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_search_asks_for_a_bare_majority_and_leaves_nothing_behind() {
+        let mut cluster = TestCluster::start(3).await;
+        let (json, html) = (cluster.dir().join("r.json"), cluster.dir().join("r.html"));
+        let options = format!(
+            "--find-limit --up-to 1 --ready-within 30 --endpoints {}",
+            cluster.endpoints().join(",")
+        );
+        let mut command = like(
+            cluster.dir(),
+            &FLEET.replace("endpoints = 1", "endpoints = 2"),
+            &options,
+        );
+        command.arg("--json").arg(&json).arg("--html").arg(&html);
+        let search = until(command, "stop 1 of the followers now").await;
+        let follower = (leader(&cluster).await + 1) % 3;
+        cluster.kill(follower).unwrap();
+        let (code, report) = outcome(search).await;
+        assert_eq!(code, Some(0), "{report}");
+        assert_eq!(report.matches("HOLDS at least").count(), 2, "{report}");
+
+        let found: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
+        assert_eq!(
+            (&found[1]["workload"], &found[1]["is_limit"]),
+            (&"two-down".into(), &false.into())
+        );
+        let uses = found[1]["trials"][0]["uses"].as_array().unwrap();
+        for resource in [
+            "quota",
+            "descriptors",
+            "memory",
+            "cpu",
+            "client_thread",
+            "link",
+            "disk",
+            "apply",
+        ] {
+            assert!(
+                uses.iter().any(|it| it["resource"] == resource),
+                "{resource}"
+            );
+        }
+        assert!(fs::read_to_string(html).unwrap().contains("<circle"));
+
+        let client = cluster.client();
+        let list: pb::LeaseLeasesResponse = client.read(Method::LeaseLeases, &()).await.unwrap();
+        assert_eq!(
+            (list.leases.len(), status(&client).await.node.unwrap().keys),
+            (0, 0)
+        );
     }
 }
