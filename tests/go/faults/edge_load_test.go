@@ -1,10 +1,14 @@
 package faults
 
 import (
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/trial"
@@ -58,4 +62,44 @@ func TestEdgePrefersASourceInItsOwnSite(t *testing.T) {
 	sourceOf(t, others)
 	require.NoError(t, near.Start())
 	awaitMetric(t, near, "tidewater_edges", 3)
+}
+
+func TestEdgeHasSeriesForItsTenants(t *testing.T) {
+	t.Parallel()
+	c := cluster.StartT(t, cluster.Config{Size: 1, Direct: true, Dir: keptDir(t)})
+	edge := c.StartEdgeT(t, c.Nodes())
+	words := strings.Fields("limit set --prefix /batch/ --bytes 1KiB --watches 1 --endpoints " + edge.ClientURL)
+	output, err := exec.Command(os.Getenv(cluster.BinaryEnv), words...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	client := cluster.DialT(t, edge.ClientURL)
+	_, err = client.Put(ctx, "/batch/key", strings.Repeat("x", 2000))
+	require.ErrorContains(t, err, "over the limit")
+	require.True(t, (<-client.Watch(ctx, "/batch/a", clientv3.WithCreatedNotify())).Created)
+	series := func(name, resource string) string {
+		return `tidewater_limit_` + name + `{kind="prefix",tenant="/batch/",resource="` + resource + `"}`
+	}
+	awaitMetric(t, edge, series("hits_total", "bytes"), 1)
+	awaitMetric(t, edge, series("used", "watches"), 1)
+	_, err = edge.Metric(series("used", "bytes"))
+	require.Error(t, err, "it claims to know the bytes of the whole store")
+}
+
+func TestEdgesLeaveASourceThatKeepsPausing(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, Edges: 2, Direct: true, PlainDisks: true})
+	_, followers := s.roles()
+	slow, others := followers[0], cluster.Except(s.Voters, followers[0])
+	awaitMetric(t, slow, "tidewater_edges", 1)
+	// No pause is long enough for an edge to give its link up.
+	s.await(trial.Patience, "the others to feed both", func() bool {
+		slow.Pause()
+		time.Sleep(800 * time.Millisecond)
+		slow.Resume()
+		time.Sleep(100 * time.Millisecond)
+		first, _ := others[0].Metric("tidewater_edges")
+		second, _ := others[1].Metric("tidewater_edges")
+		return first+second == 2
+	})
 }

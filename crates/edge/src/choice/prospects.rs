@@ -47,6 +47,9 @@ pub struct Prospects {
     known: Vec<Known>,
     site: String,
     heartbeat: Duration,
+    /// The caller's clock, and one that leaves out the times in which no source was heard.
+    callers_now: Duration,
+    now: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -64,13 +67,22 @@ impl Prospects {
             known: vec![Known::default(); sources],
             site,
             heartbeat,
+            callers_now: Duration::ZERO,
+            now: Duration::ZERO,
         }
     }
 
-    /// How late an answer comes does not count, since that is more often the edge's own doing.
-    pub fn hear(&mut self, place: usize, prospect: Prospect, now: Duration) {
+    /// A source that is silent while others answer lags too. When all are, it is the edge's own doing.
+    pub fn hear(&mut self, place: usize, prospect: Prospect, callers_now: Duration) {
+        let since =
+            callers_now.saturating_sub(std::mem::replace(&mut self.callers_now, callers_now));
+        self.now += since.min(self.heartbeat);
+        for it in self.known.iter_mut().filter(|it| it.prospect.is_serving) {
+            it.lag = (it.lag).max(self.now.saturating_sub(it.heard_at + self.heartbeat));
+            it.worst = it.worst.max(it.lag);
+        }
         let known = &mut self.known[place];
-        let passed = now.saturating_sub(std::mem::replace(&mut known.heard_at, now));
+        let passed = self.now - std::mem::replace(&mut known.heard_at, self.now);
         let kept = |memory| (-passed.div_duration_f64(memory)).exp();
         let (lag, old) = (Duration::from_micros(prospect.lag), kept(AVERAGED_OVER));
         known.lag = known.lag.mul_f64(old) + lag.mul_f64(1.0 - old);
@@ -82,12 +94,9 @@ impl Prospects {
         self.known[place].prospect = Prospect::default();
     }
 
-    /// A source's lag now, and its worst of late. Silence counts once another has been heard.
+    /// A source's lag now, and its worst of late.
     pub fn lags(&self, place: usize) -> (Duration, Duration) {
-        let latest = self.known.iter().map(|it| it.heard_at).max();
-        let (known, now) = (&self.known[place], latest.unwrap_or_default());
-        let lag = (known.lag).max(now.saturating_sub(known.heard_at + 2 * self.heartbeat));
-        (lag, lag.max(known.worst))
+        (self.known[place].lag, self.known[place].worst)
     }
 
     /// For an edge without a source. `chance`, from 0 to 1, spreads those that choose together.
@@ -242,6 +251,23 @@ mod tests {
             moves *= usize::from(turn >= 12);
         }
         assert!(moves < 24, "{moves}");
+    }
+
+    #[test]
+    fn a_source_is_remembered_for_its_silence_but_not_for_the_edges_own_pause() {
+        let mut fleet = Fleet::on(0..4);
+        fleet.run(1, |_, _| 0);
+        fleet.now += 50 * BEAT;
+        fleet.run(1, |_, _| 0);
+        assert!((0..5).all(|it| fleet.prospects.lags(it).1 <= BEAT));
+
+        let prospect = fleet.prospects.known[1].prospect.clone();
+        for _ in 0..7 {
+            fleet.now += BEAT;
+            fleet.prospects.hear(1, prospect.clone(), fleet.now);
+        }
+        fleet.run(1, |_, _| 0);
+        assert!(fleet.prospects.lags(0).1 >= 5 * BEAT);
     }
 
     #[test]
