@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all};
 use prost::{Message, encoding};
-use tidewater_feed::Reading;
+use tidewater_feed::{Reading, Worth};
 use tidewater_server::backend::{Following, Pending, Read};
 use tidewater_state::{Body, Caller, coverage::Level};
 use tidewater_wire::{
@@ -31,7 +31,7 @@ pub fn read_elsewhere<'a>(
         Read::Txn(txn) => add_ranges_of(txn, &mut ranges),
         Read::Lapsed(_) => false,
     };
-    let is_held = |ranges: &[(KeyRange, bool)]| {
+    let is_held = |ranges: &[(KeyRange, Worth)]| {
         let coverage = shared.mirror.coverage();
         (ranges.iter()).all(|(range, _)| coverage.least(range) == Level::Keys)
     };
@@ -51,8 +51,9 @@ pub fn read_elsewhere<'a>(
         };
         let is_hopeless = shared.want(|wants, now| {
             let mut ranges = ranges.iter().filter(|(range, _)| !range.is_empty());
-            ranges.any(|(range, is_whole)| {
-                wants.read(range, may_read && *is_whole, now, &mut waiter) == Reading::Elsewhere
+            ranges.any(|(range, worth)| {
+                let worth = if may_read { *worth } else { Worth::No };
+                wants.read(range, worth, now, &mut waiter) == Reading::Elsewhere
             })
         });
         if is_held(&ranges) {
@@ -92,22 +93,25 @@ pub fn read_elsewhere<'a>(
     }))
 }
 
-/// Adds its range, and whether it looks at all of that, as a waiter for a lock does. False if only a full
-/// node can answer it, which has old revisions.
-fn add_range(range: &pb::RangeRequest, ranges: &mut Vec<(KeyRange, bool)>) -> bool {
-    let is_paged = range.limit > 0 && range.sort_target() == SortTarget::Key;
-    let is_whole = range.range_end.is_empty() || !(is_paged || range.count_only);
-    ranges.push((
-        KeyRange::new(range.key.clone(), range.range_end.clone()),
-        is_whole,
-    ));
+/// False if only a full node can answer it, which has old revisions.
+fn add_range(range: &pb::RangeRequest, ranges: &mut Vec<(KeyRange, Worth)>) -> bool {
+    let worth = if range.range_end.is_empty() || (range.limit <= 0 && !range.count_only) {
+        Worth::Yes
+    } else if range.count_only || range.sort_target() == SortTarget::Key {
+        Worth::No
+    } else {
+        Worth::InNumbers
+    };
+    let range_of_keys = KeyRange::new(range.key.clone(), range.range_end.clone());
+    ranges.push((range_of_keys, worth));
     range.revision <= 0
 }
 
-fn add_ranges_of(txn: &pb::TxnRequest, ranges: &mut Vec<(KeyRange, bool)>) -> bool {
+fn add_ranges_of(txn: &pb::TxnRequest, ranges: &mut Vec<(KeyRange, Worth)>) -> bool {
     for compare in &txn.compare {
         let range = KeyRange::new(compare.key.clone(), compare.range_end.clone());
-        ranges.push((range, compare.range_end.is_empty()));
+        let is_key = compare.range_end.is_empty();
+        ranges.push((range, if is_key { Worth::Yes } else { Worth::No }));
     }
     (txn.success.iter().chain(&txn.failure)).all(|op| match &op.request {
         Some(Request::RequestRange(range)) => add_range(range, ranges),

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use prost::Message;
 use tidewater_state::{
-    QuietSpanList, QuietSpans, Record, RulesMark, State,
+    Auth, QuietSpanList, QuietSpans, Record, RulesMark, State,
     coverage::{Bearings, Level, between, bounds},
 };
 use tidewater_storage::History;
@@ -32,6 +32,10 @@ const GIVEN_UP: Status = Status::constant(Code::Aborted, "the range's keys were 
 const KEYS_PATIENCE: Duration = Duration::from_millis(8);
 /// More single keys than this are not looked up under the state's lock.
 const MOST_COPIED_KEYS: usize = 128;
+/// An edge takes an update's covers under one hold of its state's lock.
+const MOST_COVERS: usize = 256;
+/// Tokens are extended long before they end.
+const TOKENS_EVERY: Duration = Duration::from_millis(100);
 /// A range's size is judged by so many of its records.
 const SAMPLES: usize = 16;
 /// What a record takes in an edge's tree, beyond its encoding.
@@ -64,7 +68,7 @@ pub struct Feeder {
     sent: Option<Revision>,
     sieve: Sieve,
     /// What the edge has of these.
-    rules: Option<RulesMark>,
+    rules: Option<(RulesMark, Auth)>,
     quiet_spans: Option<QuietSpans>,
     /// Rules in which only tokens' lives have changed are not sent before this.
     tokens_due: Duration,
@@ -124,6 +128,7 @@ impl Step {
         let update = &self.update;
         update.is_reset
             || update.rules.is_some()
+            || update.extensions.is_some()
             || update.quiet_spans.is_some()
             || !(update.changes.is_empty() && update.key_changes.is_empty())
             || !(update.covers.is_empty() && self.answers.is_empty())
@@ -225,7 +230,7 @@ impl Feeder {
     }
 
     fn are_due(&self, rules: &RulesMark, now: Duration) -> bool {
-        self.rules.as_ref().is_none_or(|sent| {
+        self.rules.as_ref().is_none_or(|(sent, _)| {
             sent.rights != rules.rights || (sent.tokens != rules.tokens && now >= self.tokens_due)
         })
     }
@@ -247,7 +252,9 @@ impl Feeder {
         let (mut answers, mut cold) = (Vec::new(), Vec::new());
         let state = look.snapshot.as_ref();
         let may_obey = |(_, order): &mut (u64, Order)| state.is_some() || !order.needs_keys();
-        while let Some((id, order)) = self.orders.pop_front_if(may_obey) {
+        while update.covers.len() < MOST_COVERS
+            && let Some((id, order)) = self.orders.pop_front_if(may_obey)
+        {
             self.obey(id, order, state, &mut update, &mut answers);
         }
         if let Some(state) = state.filter(|_| sent == look.bearings.revision) {
@@ -269,6 +276,7 @@ impl Feeder {
                     .front()
                     .is_some_and(|(follows, _)| *follows <= sent)
                 || !self.fresh.is_empty()
+                || self.orders.front().is_some_and(|(_, it)| !it.needs_keys())
                 || (state.is_some() && self.wants_keys(look.now)),
             awaits_state: !self.waiting.is_empty() || self.wants_keys(look.now),
             cold,
@@ -279,10 +287,14 @@ impl Feeder {
         if let Some(state) =
             (look.snapshot.as_ref()).filter(|_| self.are_due(&look.bearings.rules, look.now))
         {
-            let encoded = state.encode_rules();
-            // So the tokens of a large fleet take at most 1 MB a second.
-            self.tokens_due = look.now + Duration::from_micros(encoded.len() as u64);
-            (self.rules, update.rules) = (Some(look.bearings.rules.clone()), Some(encoded.into()));
+            let mark = &look.bearings.rules;
+            match self.rules.replace((mark.clone(), state.auth().clone())) {
+                Some((sent, auth)) if sent.rights == mark.rights => {
+                    update.extensions = Some(state.auth().extensions_since(&auth).into());
+                }
+                _ => update.rules = Some(state.encode_rules().into()),
+            }
+            self.tokens_due = look.now + TOKENS_EVERY;
         }
         if !(self.quiet_spans.as_ref())
             .is_some_and(|sent| sent.is_clone_of(&look.bearings.quiet_spans))
@@ -379,7 +391,8 @@ impl Feeder {
     ) -> Vec<Record> {
         let (mut room, mut cold) = (self.tuning.step_bytes, Vec::new());
         for _ in 0..self.fills.len() {
-            let Some(mut fill) = self.fills.pop_front_if(|_| room > 0) else {
+            let has_room = room > 0 && update.covers.len() < 2 * MOST_COVERS;
+            let Some(mut fill) = self.fills.pop_front_if(|_| has_room) else {
                 break;
             };
             let is_done = fill.is_due(now)

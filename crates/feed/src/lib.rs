@@ -32,7 +32,7 @@ pub use mirror::Mirror;
 pub use pace::Pace;
 pub use questions::{Asked, Questions};
 pub use walks::Walks;
-pub use wants::{Reading, Tuning as WantsTuning, Wants};
+pub use wants::{Reading, Tuning as WantsTuning, Wants, Worth};
 
 #[allow(clippy::large_enum_variant, reason = "the schema fixes the shapes")]
 pub mod proto {

@@ -90,6 +90,9 @@ impl Mirror {
         }
         let rules = (update.rules.as_deref().map(State::decode_rules).transpose())
             .map_err(|_| Malformed("its access rules are unreadable"))?;
+        let extended = (update.extensions).map(|it| Auth::clone(&self.auth()).with_extensions(&it));
+        let extended =
+            (extended.transpose()).map_err(|_| Malformed("its tokens are unreadable"))?;
         let spans = (update.quiet_spans.map(QuietSpanList::decode).transpose())
             .map_err(|_| Malformed("its quiet spans are unreadable"))?
             .map(|list| QuietSpans::load(&list.spans));
@@ -100,11 +103,14 @@ impl Mirror {
         let covers = covers.collect::<Result<Vec<_>, _>>()?;
 
         let (mut coverage, mut forgotten) = (Coverage::clone(&self.coverage()), Vec::new());
-        if rules.is_some() || spans.is_some() {
+        if rules.is_some() || extended.is_some() || spans.is_some() {
             let mut state = self.state.write();
             if let Some(rules) = rules {
                 self.auth.store(Arc::new(rules.auth().clone()));
                 state.take_rules(rules);
+            } else if let Some(auth) = extended {
+                self.auth.store(Arc::new(auth.clone()));
+                state.take_auth(auth);
             }
             if let Some(spans) = spans {
                 state.take_quiet_spans(spans);

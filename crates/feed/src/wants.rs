@@ -22,6 +22,8 @@ use crate::{
 
 /// Deeper directories are never merged into.
 const MAX_DEPTH: usize = 8;
+/// A read that is passed on costs about as much as fetching keys that take this much memory.
+const PASSED_READ_BYTES: u64 = 32 << 10;
 /// What a range counts against [`Tuning::most_ranges`]. A single key counts one for each so many bytes.
 const RANGE_WEIGHT: usize = 8;
 const KEY_WEIGHT_BYTES: usize = MAX_HELD_BOUND_BYTES / RANGE_WEIGHT;
@@ -58,6 +60,8 @@ pub struct Wants<W> {
     weight: usize,
     /// Hashes of the children that have lately been asked for, by directory.
     children: BTreeMap<(Level, Bytes), BTreeSet<u64>>,
+    /// Reads that are worth their directory [in numbers](Worth::InNumbers), likewise.
+    passed: BTreeMap<KeyRange, u64>,
     children_cleared_at: Duration,
     asks: Vec<Ask>,
     held_bytes: u64,
@@ -92,6 +96,16 @@ enum Stage {
     Barred {
         until: Duration,
     },
+}
+
+/// Whether a read is worth fetching all of its range for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Worth {
+    Yes,
+    /// It picks one key out of a range that few others will read, as a waiter for a lock does. Enough of
+    /// those are worth their directory.
+    InNumbers,
+    No,
 }
 
 /// How a read is to be answered.
@@ -150,6 +164,7 @@ impl<W> Wants<W> {
             wants: BTreeMap::new(),
             weight: 0,
             children: BTreeMap::new(),
+            passed: BTreeMap::new(),
             children_cleared_at: Duration::ZERO,
             asks: Vec::new(),
             held_bytes: 0,
@@ -199,11 +214,10 @@ impl<W> Wants<W> {
         want.changes.used_at = now;
     }
 
-    /// `may_hold` says whether the read is worth fetching all of its range for.
     pub fn read(
         &mut self,
         range: &KeyRange,
-        may_hold: bool,
+        worth: Worth,
         now: Duration,
         waiter: impl FnOnce() -> W,
     ) -> Reading {
@@ -220,11 +234,16 @@ impl<W> Wants<W> {
             self.weight < self.tuning.most_ranges && range.byte_len() <= MAX_HELD_BOUND_BYTES;
         match self.wants.get(&range).map(|want| want.keys.stage) {
             Some(Stage::Asked) => {}
-            None | Some(Stage::Unwanted) if may_hold && has_room => {
+            None | Some(Stage::Unwanted) if worth == Worth::Yes && has_room => {
                 self.ask(&range, Level::Keys, Some(self.room()), now);
                 self.count_child(&range, Level::Keys, now);
             }
-            _ => return Reading::Elsewhere,
+            _ => {
+                if worth == Worth::InNumbers && has_room {
+                    self.count_passed(range, now);
+                }
+                return Reading::Elsewhere;
+            }
         }
         let keys = &mut self.wants.get_mut(&range).expect("it is wanted").keys;
         keys.used_at = now;
@@ -291,6 +310,25 @@ impl<W> Wants<W> {
         }
     }
 
+    /// Asks for the directory at each doubling, on condition that it costs no more than these reads have.
+    fn count_passed(&mut self, range: KeyRange, now: Duration) {
+        if self.passed.len() * RANGE_WEIGHT >= self.tuning.most_ranges {
+            self.passed.clear();
+        }
+        let directory = directories(&range).filter(|it| it.len() > 1).last();
+        let whole = directory.map_or(range, KeyRange::prefix);
+        let count = self.passed.entry(whole.clone()).or_default();
+        *count += 1;
+        let (count, want) = (*count, self.wants.get(&whole));
+        if count >= self.tuning.merge_at as u64
+            && count.is_power_of_two()
+            && want.is_none_or(|it| it.keys.stage == Stage::Unwanted)
+        {
+            let most_bytes = self.room().min(count * PASSED_READ_BYTES);
+            self.ask(&whole, Level::Keys, Some(most_bytes), now);
+        }
+    }
+
     /// Takes the answer to one of [`Wants::take_asks`], and returns those who have waited for it.
     pub fn settle(&mut self, ask: &Ask, is_done: bool, now: Duration) -> Vec<W> {
         let Ask::Raise(raise) = ask else {
@@ -298,6 +336,7 @@ impl<W> Wants<W> {
             return Vec::new();
         };
         let (range, level) = (range_of(&raise.range), Level::from(raise.level()));
+        let may_fit = raise.most_bytes.is_some_and(|most| 2 * most < self.room());
         let want = self
             .wants
             .get_mut(&range)
@@ -315,6 +354,7 @@ impl<W> Wants<W> {
         let until = now + self.tuning.linger;
         part.stage = match (part.stage, is_done) {
             (Stage::Asked, true) => Stage::Covered,
+            (Stage::Asked, false) if may_fit => Stage::Unwanted,
             (Stage::Asked, false) => Stage::Barred { until },
             (other, _) => other,
         };
@@ -345,6 +385,7 @@ impl<W> Wants<W> {
         }
         if now >= self.children_cleared_at + self.tuning.linger {
             (self.children, self.children_cleared_at) = (BTreeMap::new(), now);
+            self.passed.clear();
         }
         let linger = self.tuning.linger * u32::from(self.weight <= self.tuning.most_ranges);
         // Keys spare the link each change's replaced record, and a fleet that restarts reads them all again.
@@ -462,6 +503,76 @@ fn directories(range: &KeyRange) -> impl Iterator<Item = Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const NOW: Duration = Duration::from_secs(1);
+
+    fn prefix(text: impl Into<String>) -> KeyRange {
+        KeyRange::prefix(text.into().into())
+    }
+
+    /// Answers as a source would whose ranges take `bytes` each. Returns those that it has begun to cover.
+    fn serve(wants: &mut Wants<()>, bytes: u64) -> Vec<KeyRange> {
+        let asks = wants.take_asks();
+        let answer = |ask: Ask| {
+            let Ask::Raise(raise) = &ask else {
+                panic!("nothing is given up");
+            };
+            let fits = raise.most_bytes.is_none_or(|most| bytes <= most);
+            wants.settle(&ask, fits, NOW);
+            fits.then(|| range_of(&raise.range))
+        };
+        asks.into_iter().filter_map(answer).collect()
+    }
+
+    #[test]
+    fn ranges_bring_their_directory_and_single_keys_never_do() {
+        let mut wants = Wants::new(Tuning::within(1 << 30));
+        for number in 0..100 {
+            let own = KeyRange::Key(format!("/status/{number}").into());
+            wants.watch(&own, NOW, || ());
+            wants.read(&own, Worth::Yes, NOW, || ());
+            assert_eq!(serve(&mut wants, 100), [own.clone(), own]);
+        }
+        let covered = (0..100).flat_map(|number| {
+            wants.read(
+                &prefix(format!("/services/{number}/")),
+                Worth::Yes,
+                NOW,
+                || (),
+            );
+            serve(&mut wants, 100)
+        });
+        assert_eq!(Vec::from_iter(covered)[16..], [prefix("/services/")]);
+    }
+
+    #[test]
+    fn waiters_reads_bring_their_directory_once_they_have_cost_as_much() {
+        let mut wants = Wants::new(Tuning::within(1 << 30));
+        let passed = (0..1000).take_while(|number| {
+            let queue = prefix(format!("/election/{number}/"));
+            let reading = wants.read(&queue, Worth::InNumbers, NOW, || ());
+            let covered = serve(&mut wants, 200 * PASSED_READ_BYTES);
+            assert!(covered.iter().all(|it| *it == prefix("/election/")));
+            reading == Reading::Elsewhere
+        });
+        assert_eq!(passed.count(), 256);
+    }
+
+    #[test]
+    fn a_watched_range_keeps_its_keys_unless_room_is_short() {
+        let (mut wants, range) = (Wants::new(Tuning::within(1 << 30)), prefix("/services/"));
+        wants.read(&range, Worth::Yes, NOW, || ());
+        serve(&mut wants, 100);
+        wants.watch(&range, NOW, || ());
+        let mut coverage = Coverage::default();
+        coverage.set(&range, Level::Keys, Revision(0));
+        wants.sweep(&coverage, 1000 * NOW);
+        assert_eq!(wants.take_asks(), []);
+        wants.note_held(3 << 28);
+        wants.sweep(&coverage, 1000 * NOW);
+        let lower = Ask::Lower(proto::Cover::new(&range, Level::Changes));
+        assert_eq!(wants.take_asks(), [lower]);
+    }
 
     #[test]
     fn a_watch_on_long_keys_is_covered_by_a_range_with_short_ones() {

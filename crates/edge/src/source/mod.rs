@@ -278,7 +278,9 @@ impl Session {
             // A look that finds no news counts too: every entry that the node applies asks for one.
             let rest = self.pace.borrow_mut().rest_after(now, self.gap());
             if !rest.is_zero() {
-                sleep(rest).await;
+                // The whole thread sleeps, or each question and each answer would wake it.
+                std::thread::sleep(rest);
+                tokio::task::yield_now().await;
             }
             let wait = wait.min((written_at + BEAT).saturating_sub(now));
             drop(timeout(wait.saturating_sub(rest), self.wake.notified()).await);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use rand::RngExt;
 use tidewater_feed::{
-    Asked, Mirror, Questions, Reading, Wants, WantsTuning, changes,
+    Asked, Mirror, Questions, Reading, Wants, WantsTuning, Worth, changes,
     proto::{self, answer::Outcome, question::Ask},
 };
 use tidewater_state::{Caller, Change, Op, Proposal, coverage::Level};
@@ -14,7 +14,7 @@ use tidewater_wire::{KeyRange, Revision, Status, errors, pb};
 
 use super::{
     FeedPaths, Random,
-    truth::{Truth, any_key, any_range},
+    truth::{TOKENS, Truth, USER, any_key, any_range},
 };
 
 /// A call's number, or `None` for the wants.
@@ -151,8 +151,9 @@ impl<'a> Edge<'a> {
             is_waiting = true;
             number
         };
+        let worth = [Worth::Yes, Worth::InNumbers][usize::from(random.random_ratio(1, 5))];
         let kind = match random.random_range(0..10) {
-            ..6 => match self.wants.read(&range, true, now, waiter) {
+            ..6 => match self.wants.read(&range, worth, now, waiter) {
                 Reading::Elsewhere => return self.paths.passed_reads += 1,
                 _ => Kind::Read(range, truth.state.revision()),
             },
@@ -319,8 +320,15 @@ impl<'a> Edge<'a> {
         None
     }
 
-    pub fn is_at_rest(&self) -> bool {
-        self.calls.is_empty() && self.mirror.coverage().is_empty()
+    pub fn is_at_rest(&self, truth: &Truth) -> bool {
+        self.calls.is_empty() && self.mirror.coverage().is_empty() && self.knows_tokens(truth)
+    }
+
+    fn knows_tokens(&self, truth: &Truth) -> bool {
+        let (own, real) = (self.mirror.auth(), truth.state.auth());
+        TOKENS
+            .clone()
+            .all(|id| own.token_extended_until(USER, id) == real.token_extended_until(USER, id))
     }
 
     pub fn check_at_rest(&self, truth: &Truth) {
@@ -328,6 +336,10 @@ impl<'a> Edge<'a> {
         assert!(
             self.mirror.coverage().is_empty(),
             "P8: an edge follows what nobody uses"
+        );
+        assert!(
+            self.knows_tokens(truth),
+            "an edge has other lives for tokens than the store"
         );
         for (value, times) in &self.writes {
             let puts =

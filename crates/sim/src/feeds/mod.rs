@@ -51,7 +51,7 @@ fn run(seed: u64, paths: &mut FeedPaths) {
         now += TICK;
         // After that there are no faults and no new work, and all must come to rest.
         let is_busy = step < STEPS;
-        if !is_busy && edge.is_at_rest() {
+        if !is_busy && edge.is_at_rest(&truth) {
             break;
         }
         match (random.random_range(0..100), &mut link) {

@@ -1,12 +1,17 @@
 //! The one true log, and all that it has done.
 
+use std::{ops::Range, time::Duration};
+
 use rand::RngExt;
-use tidewater_state::{AuthOp, Caller, Change, Command, Op, State, Terms};
+use tidewater_state::{AuthOp, Caller, Change, Command, Credentials, Op, State, Terms};
 use tidewater_wire::{KeyRange, Revision, pb};
 
 use super::Random;
 
 const DIRECTORIES: [&str; 3] = ["/a/", "/b/", "/b/c/"];
+
+pub const USER: &str = "app";
+pub const TOKENS: Range<u64> = 0..8;
 
 pub struct Truth {
     pub log: Vec<Op>,
@@ -84,7 +89,17 @@ impl Truth {
                     ..Default::default()
                 })
             }
-            190..199 => Op::auth(AuthOp::RoleAdd(pb::AuthRoleAddRequest {
+            190 => Op::auth(AuthOp::UserAdd(Credentials {
+                name: USER.into(),
+                no_password: true,
+                ..Default::default()
+            })),
+            191..195 => {
+                let tokens = [(USER.into(), random.random_range(TOKENS))];
+                let now = Duration::from_secs(self.log.len() as u64);
+                Op::auth(AuthOp::extend_tokens(tokens, now, Duration::from_secs(200)))
+            }
+            195..199 => Op::auth(AuthOp::RoleAdd(pb::AuthRoleAddRequest {
                 name: self.log.len().to_string(),
             })),
             _ => Op::Compact(pb::CompactionRequest {

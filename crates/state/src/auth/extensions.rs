@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use prost::Message;
 
 use super::{Auth, User};
-use crate::AuthOp;
+use crate::{AuthOp, State};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct TokenExtension {
@@ -28,12 +28,37 @@ struct UsedTokens {
     ids: Vec<u64>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct ExtendedToken {
     #[prost(fixed64, tag = "1")]
     id: u64,
     #[prost(uint64, tag = "2")]
     until_ms: u64,
+}
+
+/// What an edge lacks of the users' lists.
+#[derive(Message)]
+struct Differences {
+    #[prost(message, repeated, tag = "1")]
+    users: Vec<Difference>,
+}
+
+#[derive(Message)]
+struct Difference {
+    #[prost(string, tag = "1")]
+    user: String,
+    /// Tokens that end sooner have left the list.
+    #[prost(uint64, tag = "2")]
+    least_until_ms: u64,
+    #[prost(message, repeated, tag = "3")]
+    extended: Vec<ExtendedToken>,
+}
+
+impl State {
+    /// For an edge, which has made them with [`Auth::with_extensions`].
+    pub fn take_auth(&mut self, auth: Auth) {
+        self.auth = auth;
+    }
 }
 
 impl AuthOp {
@@ -68,24 +93,59 @@ impl Auth {
         Some(Duration::from_millis(tokens[at].until_ms))
     }
 
-    pub(super) fn extend_tokens(&mut self, extension: TokenExtension) {
-        for used in extension.users {
-            let Some(user) = self.users.get(&used.user) else {
-                continue;
+    /// The extensions that `earlier` lacks. It must have the same users.
+    pub fn extensions_since(&self, earlier: &Self) -> Vec<u8> {
+        let difference = |user: &User| {
+            let had = earlier.users.get(&user.name)?;
+            if std::ptr::eq(had, user) {
+                return None;
+            }
+            let (tokens, mut had) = (user.extended_tokens.iter(), &had.extended_tokens[..]);
+            let is_new = |token: &&ExtendedToken| {
+                had = &had[had.iter().take_while(|it| it.id < token.id).count()..];
+                had.first() != Some(token)
             };
-            let mut tokens = user.extended_tokens.clone();
-            tokens.retain(|token| token.until_ms >= extension.now_ms);
-            tokens.extend(used.ids.into_iter().map(|id| ExtendedToken {
-                id,
-                until_ms: extension.until_ms,
-            }));
-            tokens.sort_by_key(|token| (token.id, u64::MAX - token.until_ms));
-            tokens.dedup_by_key(|token| token.id);
-            self.put_user(User {
-                extended_tokens: tokens,
-                ..user.clone()
-            });
+            Some(Difference {
+                user: user.name.clone(),
+                least_until_ms: tokens.clone().map(|it| it.until_ms).min()?,
+                extended: tokens.filter(is_new).cloned().collect(),
+            })
+        };
+        let users = self.users.values().filter_map(difference).collect();
+        Differences { users }.encode_to_vec()
+    }
+
+    /// Adds what [`Auth::extensions_since`] found.
+    pub fn with_extensions(mut self, encoded: &[u8]) -> Result<Self, prost::DecodeError> {
+        for it in Differences::decode(encoded)?.users {
+            self.extend(&it.user, it.least_until_ms, it.extended);
         }
+        Ok(self)
+    }
+
+    pub(super) fn extend_tokens(&mut self, extension: TokenExtension) {
+        let until_ms = extension.until_ms;
+        for used in extension.users {
+            let extended = (used.ids.into_iter()).map(|id| ExtendedToken { id, until_ms });
+            self.extend(&used.user, extension.now_ms, extended);
+        }
+    }
+
+    fn extend(
+        &mut self,
+        user: &str,
+        now_ms: u64,
+        extended: impl IntoIterator<Item = ExtendedToken>,
+    ) {
+        let Some(mut user) = self.users.get(user).cloned() else {
+            return;
+        };
+        let tokens = &mut user.extended_tokens;
+        tokens.retain(|token| token.until_ms >= now_ms);
+        tokens.extend(extended);
+        tokens.sort_by_key(|token| (token.id, u64::MAX - token.until_ms));
+        tokens.dedup_by_key(|token| token.id);
+        self.put_user(user);
     }
 }
 
@@ -93,6 +153,27 @@ impl Auth {
 mod tests {
     use super::*;
     use crate::Caller;
+
+    #[test]
+    fn a_difference_has_only_the_new_extensions_and_gives_the_same_list() {
+        let mut auth = Auth::default();
+        auth.put_user(User {
+            name: "app".into(),
+            ..User::default()
+        });
+        let mut extend = |ids: std::ops::Range<u64>, now| {
+            let (now, ttl) = (Duration::from_secs(now), Duration::from_secs(10));
+            let op = AuthOp::extend_tokens(ids.map(|id| ("app".into(), id)), now, ttl);
+            (auth.apply(&Caller::Server, op, crate::Rules::Format3)).unwrap();
+            auth.clone()
+        };
+        extend(0..100, 0);
+        let (earlier, later) = (extend(50..10_000, 5), extend(9_995..10_005, 11));
+        let difference = later.extensions_since(&earlier);
+        assert!(difference.len() < 200);
+        let rebuilt = earlier.with_extensions(&difference).unwrap();
+        assert_eq!(rebuilt.digest(), later.digest());
+    }
 
     #[test]
     fn an_extension_never_shortens_a_token_and_drops_those_that_have_ended() {
