@@ -135,7 +135,7 @@ fn each_bug_in_an_edges_feed() {
         (Bug::BackdatedRange, "P5: the events on an edge"),
         (Bug::LateRules, "before the access rules"),
         (Bug::RepeatedWrite, "P3: a write through an edge"),
-        (Bug::AnothersWalk, "P4: an edge holds other keys"),
+        (Bug::AnothersWalk, "P5: the events on an edge"),
         (Bug::MissedKey, "P4: an edge holds other keys"),
     ] {
         let search = move || {
