@@ -2,8 +2,8 @@
 //!
 //! The apply thread is a member of the pool, and takes every job that no helper has begun. So a helper
 //! that is slow to wake, or has no core, costs nothing but its help. Apply waits only for jobs that are
-//! under way. Helpers run at apply's priority so that clients' load does not interrupt those, and they
-//! sleep while there is no work.
+//! under way. Helpers run at apply's priority so that clients' load does not interrupt those. They
+//! stay awake for a moment after a batch, and otherwise sleep.
 
 use std::{
     cell::Cell,
@@ -18,6 +18,9 @@ use crate::Priority;
 
 /// Apply spins for this long on the last jobs before it sleeps, which is about what waking it takes.
 const SPIN: Duration = Duration::from_micros(50);
+/// A helper stays awake for this long after a batch. That bridges the rounds of a large expiry, for each of
+/// which waking an idle virtual core could take longer than the work.
+const LINGER: Duration = Duration::from_micros(200);
 /// Each thread's allocator arena is kept this far ahead of its use.
 const PREFAULT_BYTES: usize = 4 << 20;
 const PAGE_BYTES: usize = 4 << 10;
@@ -27,6 +30,8 @@ const BATCHES_PER_PREFAULT: u64 = 16;
 thread_local! {
     /// How many batches this thread has helped with.
     static BATCHES: Cell<u64> = const { Cell::new(0) };
+    /// Set while this thread stays awake for more.
+    static AWAKE_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
     /// How long this thread has slept while helpers finished its jobs.
     static SLEPT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
@@ -91,6 +96,12 @@ impl Workers for ApplyPool {
             if BATCHES.get().is_multiple_of(BATCHES_PER_PREFAULT) {
                 self.prefault();
             }
+            match AWAKE_UNTIL.get() {
+                Some(_) => AWAKE_UNTIL.set(Some(Instant::now() + LINGER)),
+                // As a job of its own, so that the batch does not wait for it.
+                None if is_helper() => self.pool.spawn(linger),
+                None => {}
+            }
         };
         self.pool.in_place_scope(|scope| {
             (1..threads).for_each(|_| scope.spawn(|_| help()));
@@ -112,6 +123,23 @@ impl Workers for ApplyPool {
                 std::hint::black_box((block, pending));
             });
         }
+    }
+}
+
+fn is_helper() -> bool {
+    rayon::current_thread_index().is_some_and(|index| index > 0)
+}
+
+/// Takes jobs as they come. The pool's own idle threads yield their core instead, and on a busy machine
+/// get it back only after another thread's whole time slice.
+fn linger() {
+    if is_helper() && AWAKE_UNTIL.get().is_none() {
+        AWAKE_UNTIL.set(Some(Instant::now() + LINGER));
+        while AWAKE_UNTIL.get() > Some(Instant::now()) {
+            rayon::yield_now();
+            (0..16).for_each(|_| std::hint::spin_loop());
+        }
+        AWAKE_UNTIL.set(None);
     }
 }
 

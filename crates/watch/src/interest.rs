@@ -29,6 +29,11 @@ impl WatchedRanges {
         })
     }
 
+    /// It never waits for the hub.
+    pub fn is_surely_empty(&self) -> bool {
+        self.0.try_lock().is_ok_and(|index| index.is_empty())
+    }
+
     pub(crate) fn lock(&self) -> MutexGuard<'_, RangeIndex> {
         self.0.lock().expect("the index does not panic")
     }

@@ -12,15 +12,19 @@ use tidewater_state::Change;
 use tidewater_storage::History;
 use tidewater_wire::Revision;
 
-/// With more changes than this, all listeners are woken, and match them on their own threads.
+/// With more changes than this, listeners are woken without a look at them, and match them on their own threads.
 const MAX_CHECKED_CHANGES: usize = 32;
 /// While changes keep coming, all listeners are woken this often, so that none falls far behind.
 pub const WAKE_ALL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A reader of the change feed. For [`WAKE_ALL_INTERVAL`] after a wake-up, it may not be woken for
-/// changes that it does not care about. Apply calls both methods, and they must not block.
+/// changes that it does not care about. Apply calls these methods, and they must not block.
 pub trait ChangeListener: Send + Sync {
     fn cares_about(&self, changes: &[&Change]) -> bool;
+    /// False only if it would care about no change at all.
+    fn cares_about_any(&self) -> bool {
+        true
+    }
     fn wake(&self);
 }
 
@@ -48,10 +52,13 @@ impl ChangeListeners {
     pub fn announce(&self, history: &History, after: Revision) {
         let wake_some = |changes: &[&Change], through| {
             let listeners = self.0.lock();
-            let is_enough = changes.len() <= MAX_CHECKED_CHANGES
-                && through == history.head()
-                && (listeners.all_woken_at).is_some_and(|at| at.elapsed() < WAKE_ALL_INTERVAL);
-            let caring = (listeners.all.iter()).filter(|it| is_enough && it.cares_about(changes));
+            let has_all = changes.len() <= MAX_CHECKED_CHANGES && through == history.head();
+            let is_enough =
+                (listeners.all_woken_at).is_some_and(|at| at.elapsed() < WAKE_ALL_INTERVAL);
+            let caring = listeners.all.iter().filter(|it| match has_all {
+                true => is_enough && it.cares_about(changes),
+                false => is_enough && it.cares_about_any(),
+            });
             caring.for_each(|listener| listener.wake());
             is_enough
         };

@@ -43,6 +43,10 @@ impl ChangeListener for ChangeWaker {
         self.watched.may_match(changes, scope)
     }
 
+    fn cares_about_any(&self) -> bool {
+        !self.watched.is_surely_empty()
+    }
+
     fn wake(&self) {
         self.notify.notify_one();
     }

@@ -12,11 +12,12 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use arc_swap::ArcSwap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tidewater_consensus::Position;
 use tidewater_state::{Auth, Record, State, coverage::Bearings};
 use tidewater_wire::LogIndex;
 
+use super::state_lock::StateLock;
 use crate::machine::checkpoint::{
     fleet_size::FleetSize,
     growth::Growth,
@@ -33,7 +34,7 @@ pub struct AppliedState {
     pub(super) skip_target: Mutex<Option<Position>>,
     /// Locked for the whole of an entry, so that whoever holds it sees the state between two.
     pub(crate) point: Mutex<Point>,
-    pub(crate) state: RwLock<State>,
+    pub(crate) state: StateLock,
     /// A copy of the state's access rules, replaced before anything that follows a change to them
     /// can be seen.
     pub auth: ArcSwap<Auth>,
@@ -65,7 +66,7 @@ impl AppliedState {
             skip_target: Mutex::default(),
             point: Mutex::new(point),
             auth: Arc::new(state.auth().clone()).into(),
-            state: RwLock::new(state),
+            state: StateLock::new(state),
             progress: Mutex::new(progress),
         }
     }

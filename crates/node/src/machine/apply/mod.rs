@@ -6,3 +6,4 @@ pub(crate) mod audit;
 pub(crate) mod notifier;
 pub(crate) mod planted;
 pub(crate) mod runway;
+pub(crate) mod state_lock;
