@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -96,29 +97,40 @@ func (r *registrar) joinAtOnce() (*reading, error) {
 			return nil, err
 		}
 	}
+	// The lease's id is not known yet, so the candidacies are named after the join.
+	id := 1 + rand.Int64N(math.MaxInt64)
+	e := r.newEntry(attach.NewLease, attach.NewLease, func(name string) string { return fmt.Sprintf("%s/%x-0", name, id) })
+	txn, err := encodeTxn(e.ops)
+	if err != nil || len(e.ops) > maxBatch || len(txn) > mostJoinBytes || len(r.views.views) > maxBatch {
+		return nil, attach.ErrDeclined
+	}
+	join := attach.Join{TTL: secondsOf(r.ttl), Txn: txn, ID: id}
+	link, joined, err := r.repeatJoin(&join, e.claims)
+	if err == nil {
+		return r.joined(e, link, joined)
+	}
+	if join.Attempt > 0 {
+		r.strays, r.ghosts, r.lastGhost = append(r.strays, e.claims...), r.ghosts+int(join.Attempt), clock.Now()
+	}
+	return nil, err
+}
+
+// repeatJoin sends the join until it is answered. That answer settles every earlier attempt.
+func (r *registrar) repeatJoin(join *attach.Join, claims []string) (*conn.Link, *attach.Request, error) {
 	for retry := (conn.Retry{Patient: true}); ; {
 		link, err := r.client.router.Link(r.ctx)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		// The lease's id is not known yet.
-		attempt := rand.Uint64() >> 1
-		e := r.newEntry(attach.NewLease, attach.NewLease, func(name string) string { return fmt.Sprintf("%s/%x-0", name, attempt) })
-		txn, err := encodeTxn(e.ops)
-		if err != nil || len(e.ops) > maxBatch || len(txn) > mostJoinBytes || len(r.views.views) > maxBatch {
-			return nil, attach.ErrDeclined
+		joined, err := r.sendJoin(r.client.streams.On(link, retry), *join)
+		if err != nil || joined.Err == nil {
+			return link, joined, err
 		}
-		joined, err := r.sendJoin(r.client.streams.On(link, retry), attach.Join{TTL: secondsOf(r.ttl), Txn: txn})
-		switch {
-		case err != nil:
-			return nil, err
-		case joined.Err == nil:
-			return r.joined(e, link, joined)
-		case joined.MayBeApplied:
-			r.strays, r.ghosts, r.lastGhost = append(r.strays, e.claims...), r.ghosts+1, clock.Now()
+		if joined.MayBeApplied {
+			join.Attempt, join.Witnesses = join.Attempt+1, claims
 		}
 		if err := retry.Wait(r.ctx, link, joined.Err); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }

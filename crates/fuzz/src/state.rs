@@ -118,7 +118,10 @@ fn apply(proposal: Proposal) -> (State, Vec<Change>) {
     let (mut state, mut changes, terms) = (State::default(), Vec::new(), proposal.terms());
     for command in proposal.commands {
         tidewater_state::validate(&command.op, &Default::default()).ok();
-        let is_txn = matches!(command.op, Op::Txn(_) | Op::Join(_) | Op::Push(_));
+        let is_txn = matches!(
+            command.op,
+            Op::Txn(_) | Op::LeasedTxn(_) | Op::Join(_) | Op::Push(_)
+        );
         let before = state.hash();
         match state
             .apply(command, terms, true, &mut changes)

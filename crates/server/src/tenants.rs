@@ -198,6 +198,10 @@ fn charges(limits: &TenantLimits, caller: &Caller, op: &Op) -> Charges {
         Op::Put(put) => of_put(put),
         Op::Txn(txn) => of_txn(txn, &of_put),
         Op::Push(push) => of_txn(&push.txn(), &of_put),
+        Op::LeasedTxn(leased) => {
+            let puts = of_txn(&leased.txn, &of_put).into_iter();
+            merged(puts.chain(user.map(|at| (at, 1))), u64::saturating_add)
+        }
         op if op.is_grant() => user.map(|at| (at, 1)).into_iter().collect(),
         _ => Charges::new(),
     }

@@ -140,6 +140,7 @@ impl State {
                 self.note_takeovers(&txn, reply.succeeded(), terms.rules);
                 return Ok(reply);
             }
+            Op::LeasedTxn(leased) => return self.grant_and_transact(&caller, *leased, terms, out),
             Op::Push(push) => return self.push(&caller, &push, terms, out),
             Op::Join(join) => {
                 let (key, call) = join.choose_key(self);
@@ -232,7 +233,7 @@ impl State {
         let bytes_before = self.live_bytes();
         self.authorize_put(caller, put)?;
         self.check_put(put)?;
-        self.admit_puts(caller, &[put], &Deletions::default(), terms)?;
+        self.admit_puts(caller, &[put], &Deletions::default(), terms, &out)?;
         self.move_charges(&[put], terms)?;
         self.note_empty_candidates(&[put], None);
         let reply = Writer::new(self, out).put(put);
@@ -258,7 +259,7 @@ impl State {
             _ => Deletions::of(plan.deleted_ranges()),
         };
         let puts = plan.puts();
-        let admitted = self.admit_puts(caller, &puts, &deletions, terms);
+        let admitted = self.admit_puts(caller, &puts, &deletions, terms, &out);
         self.effort.keys += deletions.looked_at.get();
         admitted?;
         self.check_no_lock_is_inherited(txn, plan.succeeded)?;
@@ -294,7 +295,11 @@ impl State {
         Ok(())
     }
 
-    fn check_grant(&self, caller: &Caller, request: &pb::LeaseGrantRequest) -> Result<(), Status> {
+    pub(crate) fn check_grant(
+        &self,
+        caller: &Caller,
+        request: &pb::LeaseGrantRequest,
+    ) -> Result<(), Status> {
         self.auth.require_user(caller)?;
         require(request.ttl <= MAX_TTL, errors::LEASE_TTL_TOO_LARGE)?;
         require(
@@ -303,7 +308,7 @@ impl State {
         )
     }
 
-    fn grant(
+    pub(crate) fn grant(
         &mut self,
         caller: &Caller,
         request: &pb::LeaseGrantRequest,
@@ -336,6 +341,7 @@ impl State {
         puts: &[&pb::PutRequest],
         deletions: &Deletions,
         terms: Terms,
+        out: &Output,
     ) -> Result<(), Status> {
         require(
             puts.is_empty() || !self.alarmed(AlarmType::Nospace),
@@ -347,11 +353,14 @@ impl State {
                 |put: &&pb::PutRequest| put.lease != 0 && self.get(&put.key).is_none();
             require(!puts.iter().any(creates_leased), held)?;
         }
-        self.check_limits_for_puts(caller, puts, deletions, terms.rules)?;
+        // Puts are offered to a queue only after the stricter `limits_leave_room`.
+        if out.queue.is_none() {
+            self.check_limits_for_puts(caller, puts, deletions, terms.rules)?;
+        }
         self.check_room_for_puts(caller, puts, deletions, terms)
     }
 
-    fn check_hold(&self) -> Result<(), Status> {
+    pub(crate) fn check_hold(&self) -> Result<(), Status> {
         match self.grants_held() {
             Duration::ZERO => Ok(()),
             left => Err(errors::refused(left.min(MAX_HOLD_HINT))),

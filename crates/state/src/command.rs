@@ -146,11 +146,24 @@ pub enum Op {
     /// A node of an older format than 7 cannot read it.
     #[prost(message, tag = "70")]
     Move(Box<tidewater_wire::operatorpb::MoveStepRequest>),
+    /// A node of an older format than 7 cannot read it.
+    #[prost(message, tag = "61")]
+    LeasedTxn(Box<crate::LeasedTxn>),
 }
 
 impl Op {
+    /// Whether it grants a lease, and does nothing else.
     pub fn is_grant(&self) -> bool {
         matches!(self, Self::LeaseGrant(_) | Self::ChosenGrant(_))
+    }
+
+    /// The client's transaction, with or without a grant before it.
+    pub fn txn(&self) -> Option<&pb::TxnRequest> {
+        match self {
+            Self::Txn(txn) => Some(txn),
+            Self::LeasedTxn(leased) => Some(&leased.txn),
+            _ => None,
+        }
     }
 
     /// The TTL in seconds that a grant asks for.
@@ -158,6 +171,7 @@ impl Op {
         match self {
             Self::LeaseGrant(request) => Some(request.ttl),
             Self::ChosenGrant(grant) => Some(grant.request.ttl),
+            Self::LeasedTxn(leased) => Some(leased.ttl),
             _ => None,
         }
     }
@@ -268,6 +282,7 @@ const SWITCH_READ_ONLY: u32 = 41;
 const NOTE_QUIET: u32 = 50;
 const PUSH: u32 = 60;
 const MOVE: u32 = 70;
+const LEASED_TXN: u32 = 61;
 /// Each set of rules has a field of its own, so that a node that lacks them stops.
 const RULES: [(u32, Rules); 5] = [
     (18, Rules::Format3),
@@ -351,6 +366,7 @@ impl Proposal {
                 | SWITCH_READ_ONLY
                 | PUSH
                 | MOVE
+                | LEASED_TXN
                 | NOTE_QUIET => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;
@@ -429,6 +445,15 @@ fn number(kind: WireType, input: &mut impl Buf) -> Result<u64, DecodeError> {
 }
 
 fn text(kind: WireType, input: &mut impl Buf) -> Result<Arc<str>, DecodeError> {
+    // A name that has a length of one byte and lies in one chunk needs only one allocation.
+    if kind == WireType::LengthDelimited
+        && let [length @ ..0x80, rest @ ..] = input.chunk()
+        && let Some(Ok(text)) = rest.get(..usize::from(*length)).map(str::from_utf8)
+    {
+        let text = Arc::<str>::from(text);
+        input.advance(1 + text.len());
+        return Ok(text);
+    }
     let mut text = String::new();
     encoding::string::merge(kind, &mut text, input, DecodeContext::default())?;
     Ok(text.into())

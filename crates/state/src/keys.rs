@@ -93,3 +93,14 @@ impl Totals {
 pub(crate) fn cost(key: &[u8], value_len: usize) -> u64 {
     (key.len() + value_len) as u64 + RECORD_OVERHEAD_BYTES
 }
+
+/// The first 16 bytes of a key as a number, which settles most comparisons without `memcmp`.
+/// Padding with zeros can make unequal keys tie, but never reverses their order.
+#[inline]
+pub(crate) fn head(key: &[u8]) -> u128 {
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    }))
+}

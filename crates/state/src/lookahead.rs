@@ -2,7 +2,10 @@
 //!
 //! Doing so or not makes no difference to any result.
 
-use tidewater_wire::{LeaseId, pb::request_op::Request};
+use tidewater_wire::{
+    LeaseId,
+    pb::{self, request_op::Request},
+};
 
 use crate::{Command, Op, State, tree::BATCH_KEYS, validate::requests};
 
@@ -25,8 +28,7 @@ impl State {
             match &command.op {
                 Op::Put(put) => keys.push(&put.key),
                 Op::DeleteRange(delete) => keys.push(&delete.key),
-                Op::Txn(txn) => keys.extend(requests(&txn.success).filter_map(written_key)),
-                _ => {}
+                op => (op.txn().into_iter()).for_each(|txn| add_searched_keys(txn, &mut keys)),
             }
             covered += 1;
             if keys.len() >= BATCH_KEYS {
@@ -34,17 +36,24 @@ impl State {
             }
         }
         if keys.len() >= MIN_KEYS {
-            self.keys.tree.warm(&keys[..keys.len().min(BATCH_KEYS)]);
+            self.keys.tree.warm(&keys[..keys.len().min(2 * BATCH_KEYS)]);
         }
         covered
     }
 }
 
-fn written_key(request: &Request) -> Option<&[u8]> {
-    match request {
-        Request::RequestPut(put) => Some(&put.key),
-        Request::RequestDeleteRange(delete) => Some(&delete.key),
-        Request::RequestRange(_) | Request::RequestTxn(_) => None,
+/// The bounds of the ranges that it compares, and the keys that it writes if every comparison holds.
+fn add_searched_keys<'a>(txn: &'a pb::TxnRequest, keys: &mut Vec<&'a [u8]>) {
+    for compare in txn.compare.iter().filter(|it| !it.range_end.is_empty()) {
+        keys.extend([&compare.key[..], &compare.range_end]);
+    }
+    for request in requests(&txn.success) {
+        match request {
+            Request::RequestPut(put) => keys.push(&put.key),
+            Request::RequestDeleteRange(delete) => keys.push(&delete.key),
+            Request::RequestTxn(nested) => add_searched_keys(nested, keys),
+            Request::RequestRange(_) => {}
+        }
     }
 }
 

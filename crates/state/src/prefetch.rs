@@ -13,9 +13,9 @@ const AHEAD: usize = 16;
 #[inline]
 pub fn prefetch_at<T>(start: *const T, bytes: usize) {
     let start = start.cast::<u8>();
-    for offset in (0..bytes).step_by(LINE_BYTES).chain(bytes.checked_sub(1)) {
-        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
-    }
+    let ask = |offset| branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    (0..bytes.div_ceil(LINE_BYTES)).for_each(|line| ask(line * LINE_BYTES));
+    ask(bytes.saturating_sub(1));
 }
 
 #[inline]

@@ -158,7 +158,7 @@ impl State {
             .push(operation(&self.record_of(caller, push, terms)?));
         let plan = self.plan(&Caller::Server, &txn, &mut 0)?;
         let (puts, deletions) = (plan.puts(), Deletions::of(plan.deleted_ranges()));
-        self.admit_puts(caller, &puts, &deletions, terms)?;
+        self.admit_puts(caller, &puts, &deletions, terms, &out)?;
         self.effort.kept_bytes += push.copied_bytes(self);
         Ok(Writer::new(self, out).txn(&plan))
     }

@@ -136,7 +136,7 @@ pub(crate) fn cost(keys: &Tree, added: usize, request: &pb::RangeRequest) -> usi
         return history;
     }
     let query = Query::from(request);
-    history + query.narrow(0..keys.span(&query.range).len() + added).len()
+    history + query.narrow(0..keys.count(&query.range) + added).len()
 }
 
 impl DeferredRange {
@@ -170,6 +170,7 @@ impl Query {
             let found = keys.get(key);
             return Some(self.select(found.into_iter(), found.iter().len(), budget));
         }
+        let keys = keys.around(&self.range);
         let span = keys.span(&self.range);
         let count = span.len();
         if self.count_only {

@@ -63,6 +63,7 @@ impl Op {
             Self::Put(_)
             | Self::DeleteRange(_)
             | Self::Txn(_)
+            | Self::LeasedTxn(_)
             | Self::Push(_)
             | Self::Compact(_)
             | Self::LeaseGrant(_)

@@ -3,7 +3,7 @@
 use prost::Message;
 use tidewater_wire::{Revision, Status, errors, frame::field_len, pb};
 
-use crate::{Body, Past, range::DeferredRange};
+use crate::{Body, Granted, Past, range::DeferredRange};
 
 /// `TxnResponse.responses`.
 const RESPONSES: u32 = 3;
@@ -23,6 +23,7 @@ pub(crate) enum Content {
         succeeded: bool,
         wrote: bool,
         responses: Vec<(ResponseKind, Reply)>,
+        granted: Option<Box<Granted>>,
     },
 }
 
@@ -56,6 +57,25 @@ impl Reply {
         Self::ready(revision, Body::of(message))
     }
 
+    /// For a transaction's reply.
+    pub(crate) fn with_grant(mut self, grant: Granted) -> Self {
+        match &mut self.content {
+            Content::Txn { granted, .. } => *granted = Some(Box::new(grant)),
+            Content::Ready(body) | Content::FailedTxn(body) => body.push_message_fields(&grant),
+            Content::Range(_) => unreachable!("a transaction's reply is no range"),
+        }
+        self
+    }
+
+    /// The lease of a [`LeasedTxn`](crate::LeasedTxn). Ask no other command's reply.
+    pub fn granted(&self) -> Option<Granted> {
+        match &self.content {
+            Content::Txn { granted, .. } => granted.as_deref().copied(),
+            Content::Ready(body) | Content::FailedTxn(body) => body.clone().decode().ok(),
+            Content::Range(_) => None,
+        }
+    }
+
     /// Whether [`Reply::into_body`] takes microseconds and leaves history alone. If not, the reply
     /// holds a snapshot and belongs on a thread that may block.
     pub fn is_cheap(&self) -> bool {
@@ -83,7 +103,7 @@ impl Reply {
         let is_read = |(kind, _): &(ResponseKind, Self)| *kind == ResponseKind::Range;
         matches!(
             &self.content,
-            Content::Txn { succeeded: false, wrote: true, responses } if responses.iter().all(is_read)
+            Content::Txn { succeeded: false, wrote: true, responses, .. } if responses.iter().all(is_read)
         )
     }
 
@@ -112,16 +132,22 @@ impl Reply {
                 succeeded,
                 wrote,
                 responses,
+                granted,
             } => {
                 let mut body = Body::of(&pb::TxnResponse {
                     succeeded,
                     ..Default::default()
                 });
+                (granted.iter()).for_each(|grant| body.push_message_fields(&**grant));
                 for (kind, reply) in responses {
                     // Any other error would tell the client that its writes were not applied.
-                    reply
-                        .nest(kind, past, &mut body)
-                        .map_err(|error| if wrote { errors::TIMED_OUT } else { error })?;
+                    reply.nest(kind, past, &mut body).map_err(|error| {
+                        if wrote || granted.is_some() {
+                            errors::TIMED_OUT
+                        } else {
+                            error
+                        }
+                    })?;
                 }
                 Ok(body)
             }

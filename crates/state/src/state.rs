@@ -14,6 +14,7 @@ use crate::{
     keys::Keyspace,
     lease::Leases,
     range::{self, Budget, key_range},
+    repeats::Repeats,
     tree::Tree,
 };
 
@@ -48,6 +49,7 @@ pub struct State {
     /// restore to wait out. It is saved but not hashed, and no command depends on it.
     pub(crate) longest_lock_ttl: i64,
     pub(crate) chosen: ChosenIds,
+    pub(crate) repeats: Repeats,
     /// Until the lease clock reaches this, no lease or lock is granted. An import or a restore sets it.
     pub(crate) grants_from_ms: u64,
     /// The longest TTL among the leases that were inherited then. It is saved but not hashed, and is zero
@@ -101,6 +103,7 @@ impl Default for State {
             epoch: Revision(0),
             longest_lock_ttl: 0,
             chosen: ChosenIds::default(),
+            repeats: Repeats::default(),
             grants_from_ms: 0,
             inherited_ttl_ms: 0,
             read_only_switches: 0,
@@ -250,7 +253,8 @@ impl State {
 
     /// The live records in `range`, in key order.
     pub fn records<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Record> + use<'a> {
-        self.keys.tree.records(self.keys.tree.span(range))
+        let tree = self.keys.tree.around(range);
+        tree.records(tree.span(range))
     }
 
     /// The live records in key order, but for the first `skipped`.
@@ -260,7 +264,7 @@ impl State {
 
     /// How many live keys `range` holds, without a look at each.
     pub fn count(&self, range: &KeyRange) -> usize {
-        self.keys.tree.span(range).len()
+        self.keys.tree.count(range)
     }
 
     pub fn range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<Reply, Status> {
@@ -440,6 +444,9 @@ impl State {
         }
         if self.leases.grace != Default::default() {
             hasher.update(&self.leases.grace.encode_length_delimited_to_vec());
+        }
+        if !self.repeats.is_empty() {
+            hasher.update(&self.repeats.digest().to_le_bytes());
         }
         if self.read_only_switches > 0 {
             hasher.update(&self.read_only_switches.to_le_bytes());

@@ -19,6 +19,7 @@ impl State {
             match op {
                 Op::Put(put) => self.note_put(put, &mut spans),
                 Op::Txn(txn) => self.note_txn(txn, &mut spans),
+                Op::LeasedTxn(leased) => self.note_txn(&leased.txn, &mut spans),
                 Op::Push(push) => {
                     let keys = push.request.edits.iter().map(|edit| edit.key.clone());
                     spans.extend(keys.map(|key| self.keys.tree.span(&KeyRange::Key(key))));

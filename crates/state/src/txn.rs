@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 
+use smallvec::SmallVec;
 use tidewater_wire::{
     Code, KeyRange, LeaseId, Status, errors,
     pb::{
@@ -20,7 +21,8 @@ use crate::{
     list_cache::Allowance,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
-    validate::{own_compared_ranges, requests, require},
+    tree::{Span, Tree},
+    validate::{requests, require},
 };
 
 /// A transaction may cover the whole store twice, and this many keys more. Nesting would otherwise
@@ -67,23 +69,32 @@ pub(crate) enum Step<'a> {
 impl<'a> Plan<'a> {
     pub fn puts(&self) -> Vec<&'a pb::PutRequest> {
         let mut puts = Vec::new();
-        for step in &self.steps {
-            match step {
-                Step::Put(put) => puts.push(*put),
-                Step::Txn(nested) => puts.extend(nested.puts()),
-                Step::Range(_) | Step::Delete(_) => {}
+        self.for_each_step(&mut |step| {
+            if let Step::Put(put) = step {
+                puts.push(*put);
             }
-        }
+        });
         puts
     }
 
+    /// At every depth, in order.
+    fn for_each_step(&self, visit: &mut impl FnMut(&Step<'a>)) {
+        for step in &self.steps {
+            match step {
+                Step::Txn(nested) => nested.for_each_step(visit),
+                step => visit(step),
+            }
+        }
+    }
+
     pub fn deleted_ranges(&self) -> Vec<KeyRange> {
-        let ranges = self.steps.iter().flat_map(|step| match step {
-            Step::Delete(delete) => vec![key_range(&delete.key, &delete.range_end)],
-            Step::Txn(nested) => nested.deleted_ranges(),
-            Step::Range(_) | Step::Put(_) => Vec::new(),
+        let mut ranges = Vec::new();
+        self.for_each_step(&mut |step| {
+            if let Step::Delete(delete) = step {
+                ranges.push(key_range(&delete.key, &delete.range_end));
+            }
         });
-        ranges.collect()
+        ranges
     }
 
     pub fn reads_the_past(&self) -> bool {
@@ -143,6 +154,7 @@ impl State {
                 succeeded: plan.succeeded,
                 wrote: false,
                 responses: responses.collect::<Result<_, _>>()?,
+                granted: None,
             },
         })
     }
@@ -169,15 +181,11 @@ impl State {
     }
 
     fn choose<'a>(&self, txn: &'a pb::TxnRequest, reach: &mut Reach) -> Result<Plan<'a>, Status> {
-        for range in own_compared_ranges(txn) {
-            reach.spend(match &range {
-                // A count would also find an absent key's place in its leaf, at a cache miss for each step.
-                KeyRange::Key(key) => self.get(key).is_some().into(),
-                range => self.count(range),
-            })?;
-        }
-        let succeeded =
-            (txn.compare.iter()).all(|compare| self.holds(compare, &mut reach.compared));
+        let found = txn.compare.iter().map(|compare| self.find(compare));
+        let found: SmallVec<[_; 2]> = found.collect();
+        (found.iter()).try_for_each(|found| reach.spend(found.len()))?;
+        let succeeded = (txn.compare.iter().zip(found))
+            .all(|(compare, found)| found.satisfies(compare, &mut reach.compared));
         let branch = if succeeded {
             &txn.success
         } else {
@@ -202,22 +210,14 @@ impl State {
         })
     }
 
-    /// A comparison over a range must hold for every key in it.
-    fn holds(&self, compare: &pb::Compare, compared: &mut usize) -> bool {
+    fn find(&self, compare: &pb::Compare) -> Compared<'_> {
         if compare.range_end.is_empty() {
-            return holds_for(compare, self.get(&compare.key));
+            // A span would also find an absent key's place in its leaf, at a cache miss for each step.
+            return Compared::Key(self.get(&compare.key));
         }
-        let mut records = self.records(&key_range(&compare.key, &compare.range_end));
-        let operand_len = match &compare.target_union {
-            Some(TargetUnion::Value(value)) => value.len(),
-            _ => 0,
-        };
-        let mut holds = |record: Option<&Record>| {
-            let bytes = record.map_or(0, Record::value_len).min(operand_len);
-            *compared += 1 + bytes / COMPARED_BYTES_PER_KEY;
-            holds_for(compare, record)
-        };
-        holds(records.next()) && records.all(|record| holds(Some(record)))
+        let range = key_range(&compare.key, &compare.range_end);
+        let tree = self.keys.tree.around(&range);
+        Compared::Range(tree, tree.span(&range))
     }
 
     pub(crate) fn check_put(&self, put: &pb::PutRequest) -> Result<(), Status> {
@@ -244,6 +244,49 @@ impl State {
         delete: &pb::DeleteRangeRequest,
     ) -> Result<(), Status> {
         self.auth.authorize_delete(caller, delete)
+    }
+}
+
+/// The records that a comparison is about.
+enum Compared<'a> {
+    Key(Option<&'a Record>),
+    Range(&'a Tree, Span),
+}
+
+impl Compared<'_> {
+    fn len(&self) -> usize {
+        match self {
+            Self::Key(record) => record.iter().len(),
+            Self::Range(_, span) => span.len(),
+        }
+    }
+
+    /// A comparison over a range must hold for every key in it.
+    fn satisfies(self, compare: &pb::Compare, compared: &mut usize) -> bool {
+        let (tree, span) = match self {
+            Self::Key(record) => return holds_for(compare, record),
+            Self::Range(tree, span) => (tree, span),
+        };
+        if compare.target == i32::from(CompareTarget::Lease)
+            && compare.result == i32::from(CompareResult::NotEqual)
+            && compare.target_union == Some(TargetUnion::Lease(0))
+        {
+            let leased = tree.leased_run(span.clone());
+            let holds = leased > 0 && leased == span.len();
+            *compared += leased + usize::from(!holds);
+            return holds;
+        }
+        let mut records = tree.walk_span(span);
+        let operand_len = match &compare.target_union {
+            Some(TargetUnion::Value(value)) => value.len(),
+            _ => 0,
+        };
+        let mut holds = |record: Option<&Record>| {
+            let bytes = record.map_or(0, Record::value_len).min(operand_len);
+            *compared += 1 + bytes / COMPARED_BYTES_PER_KEY;
+            holds_for(compare, record)
+        };
+        holds(records.next()) && records.all(|record| holds(Some(record)))
     }
 }
 

@@ -45,6 +45,13 @@ pub fn validate(op: &Op, limits: &Limits) -> Result<(), Status> {
         Op::Put(put) => validate_put(put)?,
         Op::DeleteRange(delete) => require_key(&delete.key)?,
         Op::Txn(txn) => return validate_txn(txn, limits),
+        Op::LeasedTxn(leased) => {
+            validate_txn(&leased.txn, limits)?;
+            require(
+                leased.witnesses.len() <= limits.max_txn_ops,
+                errors::TOO_MANY_OPS,
+            )?;
+        }
         Op::Push(push) => return push.validate(),
         // One of etcd's revisions may be a little larger than its request. The transport has a limit too.
         Op::Move(_) => return Ok(()),
@@ -104,7 +111,7 @@ pub fn may_grow(op: &Op) -> bool {
     match op {
         Op::Txn(txn) => puts(txn),
         Op::Move(request) => matches!(request.step, Some(Step::Changes(_))),
-        op => matches!(op, Op::Put(_) | Op::Join(_) | Op::Push(_)) || op.is_grant(),
+        op => matches!(op, Op::Put(_) | Op::Join(_) | Op::Push(_)) || op.asked_ttl().is_some(),
     }
 }
 
@@ -161,8 +168,7 @@ fn for_each_put<'a>(op: &'a Op, mut visit: impl FnMut(&'a pb::PutRequest)) {
     }
     match op {
         Op::Put(put) => visit(put),
-        Op::Txn(txn) => in_txn(txn, &mut visit),
-        _ => {}
+        _ => op.txn().into_iter().for_each(|txn| in_txn(txn, &mut visit)),
     }
 }
 

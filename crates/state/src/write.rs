@@ -157,6 +157,7 @@ impl<'a> Writer<'a> {
                 succeeded: plan.succeeded,
                 wrote: self.state.revision == self.revision,
                 responses,
+                granted: None,
             },
         }
     }

@@ -101,12 +101,23 @@ type Join struct {
 	TTL int64
 	// Txn is an encoded TxnRequest, or empty.
 	Txn []byte
+	// ID is a positive random number that all attempts share.
+	ID int64
+	// Attempt counts the earlier ones that went unanswered.
+	Attempt int64
+	// Witnesses are the keys by which a repeat finds the lease of an earlier attempt.
+	Witnesses []string
 }
 
 func (j *Join) encode() wire.Message {
 	encoded := wire.Message{}.WithNumber(1, j.TTL)
 	if len(j.Txn) > 0 {
 		encoded = encoded.WithBytes(2, j.Txn)
+	}
+	encoded = protowire.AppendFixed64(protowire.AppendTag(encoded, 3, protowire.Fixed64Type), uint64(j.ID))
+	encoded = encoded.WithNumber(4, j.Attempt)
+	for _, key := range j.Witnesses {
+		encoded = encoded.WithBytes(5, []byte(key))
 	}
 	return encoded
 }

@@ -90,23 +90,31 @@ func TestAJoinWhoseAnswerIsLostLeavesNothingBehind(t *testing.T) {
 				require.EqualValues(t, must(instance.Session(s.ctx)).Lease(), kv.Lease)
 			}
 			require.Equal(t, kvs[0].CreateRevision, receive(s, grants).Token())
+			if keepsAttach {
+				require.Len(t, must(pb.NewLeaseClient(s.admin.Conn()).LeaseLeases(s.ctx, &pb.LeaseLeasesRequest{})).Leases, 1)
+			}
 		})
 	}
 }
 
 func TestAJoinThatArrivesLateDoesNotKeepTheKeys(t *testing.T) {
-	s, p := startAttached(t)
-	late := make(chan func() *emptypb.Empty, 1)
-	p.meddleWithAttach(func(_ grpc.ServerStream, forward func() *emptypb.Empty) error {
-		late <- forward
-		return errLost
-	})
-	instance := s.join(s.client(through(p)), member("a", longTTL))
+	for _, keepsAttach := range []bool{true, false} {
+		t.Run(fmt.Sprint("the next node has Attach: ", keepsAttach), func(t *testing.T) {
+			s, p := startAttached(t)
+			late := make(chan func() *emptypb.Empty, 1)
+			p.meddleWithAttach(func(_ grpc.ServerStream, forward func() *emptypb.Empty) error {
+				p.hasAttach.Store(keepsAttach)
+				late <- forward
+				return errLost
+			})
+			instance := s.join(s.client(through(p)), member("a", longTTL))
 
-	receive(s, late)()
-	lease := must(instance.Session(s.ctx)).Lease()
-	s.until("it has its key again", func() bool { return s.list("/peers/a").Kvs[0].Lease == int64(lease) })
-	s.until("it is listed", func() bool { return instance.Registration() == tidewater.Listed })
+			require.Equal(t, keepsAttach, receive(s, late)() == nil, "whether it is barred")
+			lease := must(instance.Session(s.ctx)).Lease()
+			s.until("it has its key again", func() bool { return s.list("/peers/a").Kvs[0].Lease == int64(lease) })
+			s.until("it is listed", func() bool { return instance.Registration() == tidewater.Listed })
+		})
+	}
 }
 
 // Nobody works under such a candidacy, so an election that it won would have no leader for a TTL.

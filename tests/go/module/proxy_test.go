@@ -91,7 +91,11 @@ func (s *site) proxy(meddle func(*proxy, call) error, options ...grpc.ServerOpti
 				return (*meddle)(client, func() (reply *emptypb.Empty) {
 					server := must(node.NewStream(s.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method))
 					reply = &emptypb.Empty{}
-					return must(reply, errors.Join(server.SendMsg(&request), server.RecvMsg(reply)))
+					err := errors.Join(server.SendMsg(&request), server.RecvMsg(reply))
+					if status.Code(err) == codes.FailedPrecondition {
+						return nil // A repeat has barred the join.
+					}
+					return must(reply, err)
 				})
 			}
 		}

@@ -1,9 +1,16 @@
 //! An instance's first start, in one round trip of the Attach call.
 //!
-//! It is tried until a node has not refused it. Whatever else goes wrong, the start is made over etcd's
-//! API, which has the rules for repeating and splitting it, and gives each error its usual form.
+//! It is repeated while nodes refuse it, and a few times if they leave it unanswered. Whatever else goes
+//! wrong, the start is made over etcd's API, which has the rules for splitting it, and gives each error
+//! its usual form.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tidewater_wire::{
@@ -17,7 +24,7 @@ use tokio::{
 };
 
 use crate::{
-    KeyRange, LeaseId, Revision,
+    Event, EventType, KeyRange, LeaseId, Revision,
     client::calls::{Attempts, Client, revision_of},
     join::plan::Plan,
     recipes::queue::first_entry,
@@ -40,6 +47,8 @@ use crate::{
 /// A join that is given up is heard out for this long, so that its session can be revoked. One that
 /// still waits in a node's line is then withdrawn.
 const HEAR_OUT: Duration = Duration::from_secs(1);
+/// After so many unanswered joins, something on the way may be unable to carry the call.
+pub(crate) const MAX_UNANSWERED: u32 = 5;
 /// For how long an unanswered join is expected to land.
 const GHOSTS_LAST: Duration = Duration::from_mins(2);
 
@@ -67,11 +76,15 @@ pub(crate) async fn start(client: &Client, plan: &Plan, mut scribe: Scribe) -> S
     let name = LeaseId(rand::random_range(1..i64::MAX));
     let key_for = |election: &Bytes| [election, format!("/{name}-0").as_bytes()].concat().into();
     let claim_keys: Vec<Bytes> = plan.elections.keys().map(key_for).collect();
-    while let Ok(route) = patient.route_after(&mut backoff).await
+    let mut join = Join {
+        id: name.0.cast_unsigned(),
+        ..request(plan, &claim_keys)
+    };
+    while join.attempt < MAX_UNANSWERED
+        && let Ok(route) = patient.route_after(&mut backoff).await
         && let Some(stream) = (client.attachment.as_ref()).and_then(|it| it.stream(&route))
     {
-        let join = request(plan, &claim_keys);
-        let status = match attempt(client.clone(), stream, join, scribe.wish()).await {
+        let status = match attempt(client.clone(), stream, join.clone(), scribe.wish()).await {
             Ok((session, before, replies, following)) => {
                 scribe.hand_over(following);
                 return Start::Made(Made {
@@ -87,12 +100,17 @@ pub(crate) async fn start(client: &Client, plan: &Plan, mut scribe: Scribe) -> S
             .failed(patient.caller(), Some(&route), &status)
             .is_err();
         match Failure::of(&status) {
-            Failure::Broken => return Start::Unanswered(claim_keys),
+            Failure::Broken => {
+                (join.attempt, join.witnesses) = (join.attempt + 1, claim_keys.clone())
+            }
             _ if is_final || status.is_limited => break,
             _ => {}
         }
     }
-    Start::NotMade
+    match join.attempt {
+        0 => Start::NotMade,
+        _ => Start::Unanswered(claim_keys),
+    }
 }
 
 /// Deletes the candidacy of an unanswered join if it turns up after revision `seen`. Nobody works under
@@ -100,11 +118,20 @@ pub(crate) async fn start(client: &Client, plan: &Plan, mut scribe: Scribe) -> S
 pub(crate) fn sweep(client: &Client, orphan: Bytes, seen: Revision) -> Task<()> {
     let client = client.patient();
     let sweep = async move {
-        // It is put at most once. If it cannot be watched, it may be there by now.
-        let range = KeyRange::Key(orphan.clone());
-        drop(client.wait_for_event(range, seen, |_| true).await);
-        if let Err(error) = delete_claim(&client, orphan).await {
-            tracing::warn!(%error, "cannot delete an earlier attempt's candidacy");
+        let (range, mut seen) = (KeyRange::Key(orphan.clone()), seen);
+        // Each attempt puts it at most once.
+        for _ in 0..MAX_UNANSWERED {
+            let put_at = AtomicI64::new(seen.0);
+            let is_put = |event: &Event| {
+                put_at.fetch_max(event.kv.as_ref().map_or(0, |it| it.mod_revision), Relaxed);
+                event.r#type() == EventType::Put
+            };
+            // If it cannot be watched, it may be there by now.
+            drop(client.wait_for_event(range.clone(), seen, is_put).await);
+            seen = Revision(put_at.into_inner());
+            if let Err(error) = delete_claim(&client, orphan.clone()).await {
+                tracing::warn!(%error, "cannot delete an earlier attempt's candidacy");
+            }
         }
     };
     Task::spawn(async { _ = timeout(GHOSTS_LAST, sweep).await })
@@ -127,6 +154,7 @@ fn request(plan: &Plan, claim_keys: &[Bytes]) -> Join {
     Join {
         ttl: plan.ttl.as_secs_f64().ceil() as i64,
         txn: Some(txn.0).filter(|txn| !txn.success.is_empty()),
+        ..Join::default()
     }
 }
 

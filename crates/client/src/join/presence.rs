@@ -10,7 +10,10 @@ use crate::{
     KeyRange, Revision,
     client::calls::{Attempts, Client},
     error::{Error, Result},
-    join::{at_once::Made, plan::Plan},
+    join::{
+        at_once::{MAX_UNANSWERED, Made},
+        plan::Plan,
+    },
     kv::batches::Batches,
     recipes::{
         grant::{Candidate, Grant},
@@ -300,7 +303,7 @@ fn announcers(
         drain: plan.drains.get(key).cloned(),
         record: plan.records.get(key).cloned(),
         trail: Arc::default(),
-        has_ghost: has_ghost.into(),
+        ghosts: (u32::from(has_ghost) * MAX_UNANSWERED).into(),
     };
     plan.keys.iter().map(announcer).collect()
 }

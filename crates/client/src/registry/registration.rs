@@ -4,7 +4,7 @@ use std::{
     future::pending,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -84,8 +84,8 @@ pub(crate) struct Announcer {
     /// The key is not put again while another process has this other key.
     pub record: Option<Bytes>,
     pub trail: Arc<Mutex<Trail>>,
-    /// A join of this instance went unanswered, and may yet put the key under a lease of its own.
-    pub has_ghost: AtomicBool,
+    /// At most so many unanswered joins of this instance may yet put the key under a lease of their own.
+    pub ghosts: AtomicU32,
 }
 
 impl Client {
@@ -108,7 +108,7 @@ impl Client {
             drain: None,
             record: None,
             trail: Arc::default(),
-            has_ghost: AtomicBool::new(false),
+            ghosts: AtomicU32::new(0),
         };
         let before = first.lease().renewal().ok_or(Error::SessionLost)?;
         let put = announcer.put(&first, first.lease().granted_at, Txn::new());
@@ -237,13 +237,13 @@ impl Announcer {
                 Txn::new().when(condition),
             )
         };
-        if self.has_ghost.load(Relaxed)
+        if self.ghosts.load(Relaxed) > 0
             && let Some(entry) = client.get(&self.key).await?
             && entry.value == self.value
             && ![lease.id.0, former.id.0].contains(&entry.lease)
         {
-            // Only once, or two processes with one id would fight without end.
-            self.has_ghost.store(false, Relaxed);
+            // Only so often, or two processes with one id would fight without end.
+            self.ghosts.fetch_sub(1, Relaxed);
             let seen = Revision(entry.mod_revision);
             return self.announce(client, session, seen, Txn::new()).await;
         }

@@ -15,7 +15,7 @@ use tidewater_wire::attach::{
 use tidewater_wire::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidewater_wire::pb::request_op::Request;
 use tidewater_wire::pb::response_op::Response;
-use tidewater_wire::{Code, KeyRange, Method, Status, errors, pb};
+use tidewater_wire::{Code, Method, Status, errors, pb};
 use tokio::sync::oneshot;
 
 use super::campaign::{Place, look};
@@ -37,8 +37,8 @@ pub(super) struct Luggage {
     cluster_id: u64,
     /// That of the last response that was not partial.
     revision: i64,
-    /// The candidacies of joins whose outcome is unknown.
-    strays: Vec<Bytes>,
+    /// The id of the join that has yet to be answered, and how often it has been sent.
+    join: Option<(i64, u32)>,
     token: i64,
 }
 
@@ -124,26 +124,27 @@ impl Stream<'_> {
         let (instance, ttl) = (self.instance, self.instance.world.fleet.shape.ttl);
         instance.keys_put.set(0);
         let puts = Vec::from_iter(instance.keys_to_put(OF_THE_GRANT));
+        let unanswered = instance.luggage.borrow().join;
+        let (id, attempt) = unanswered.unwrap_or_else(|| (rand::random_range(1..i64::MAX), 0));
+        instance.luggage.borrow_mut().join = Some((id, attempt + 1));
         let claim = pb::PutRequest {
             lease: OF_THE_GRANT,
-            ..instance.claim(rand::random_range(1..i64::MAX))
+            ..instance.claim(id)
         };
-        let strays = instance.luggage.borrow().strays.clone();
-        (instance.luggage.borrow_mut().strays).push(claim.key.clone());
-        let tidy = |key| Request::RequestDeleteRange(requests::delete(KeyRange::Key(key)));
-        let steps = (puts.iter().cloned().map(unless_newer))
-            .chain(strays.into_iter().map(tidy))
-            .chain(
-                (instance.is_candidate())
-                    .then(|| Request::RequestTxn(instance.entry(claim.clone()))),
-            );
+        let steps = (puts.iter().cloned().map(unless_newer)).chain(
+            (instance.is_candidate()).then(|| Request::RequestTxn(instance.entry(claim.clone()))),
+        );
         let join = Join {
             ttl: ttl.as_secs() as i64,
             txn: Some(requests::batch(steps)),
+            id: id.cast_unsigned(),
+            attempt,
+            witnesses: Vec::from_iter((attempt > 0).then(|| claim.key.clone())),
         };
         let sent = instance.world.clock.now();
         let answer = self.open(Some(join), self.topics()).await?;
         let Joined { lease, txn, .. } = answer.joined.ok_or(UNASKED)?;
+        instance.luggage.borrow_mut().join = None;
         instance.begin_session(lease, sent);
 
         let txn = txn.ok_or(MISCOUNTED)?;
@@ -158,12 +159,17 @@ impl Stream<'_> {
             }
         }
         let claim = pb::PutRequest { lease, ..claim };
-        let place = match instance.is_candidate() {
-            true => Some((instance.entered(&claim, revision, results.next())?).ok_or(MISCOUNTED)?),
-            false => None,
+        let (place, token) = match results.next().filter(|_| instance.is_candidate()) {
+            // An earlier attempt has made the candidacy, under this same lease.
+            Some(found) if !found.succeeded => {
+                let own = requests::reads_of(found).flat_map(|read| read.kvs).next();
+                let own = own.filter(|it| it.lease == lease).ok_or(UNASKED)?;
+                (None, own.create_revision)
+            }
+            None if !instance.is_candidate() => (None, 0),
+            result => (instance.entered(&claim, revision, result)?, revision),
         };
-        let mut luggage = instance.luggage.borrow_mut();
-        (luggage.strays, luggage.token) = (Vec::new(), place.as_ref().map_or(0, |it| it.token));
+        instance.luggage.borrow_mut().token = token;
         let stages = [
             Stage::Granted,
             Stage::Registered,

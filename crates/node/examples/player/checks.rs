@@ -85,13 +85,16 @@ pub fn judge(evidence: &Evidence) -> Failures {
         errors,
         ..
     } = &evidence.record;
-    let count = |is_wrong: fn(&Session) -> bool| {
+    let count = |is_wrong: &dyn Fn(&Session) -> bool| {
         sessions.iter().filter(|session| is_wrong(session)).count() as u64
     };
-    let lost_early = count(|session| session.lost_at.is_some_and(|at| at < session.safe_until));
+    let lost_early = count(&|session| session.lost_at.is_some_and(|at| at < session.safe_until));
+    // A join makes all its keys in one revision.
+    let is_joined = evidence.workload.options.attach;
+    let is_too_old = |token: i64, put: i64| token < put || (token == put && !is_joined);
     let has_old_token = |session: &Session| {
         let [puts @ .., token] = session.revisions;
-        session.ready_at.is_some() && puts.iter().any(|&put| token <= put)
+        session.ready_at.is_some() && puts.iter().any(|&put| is_too_old(token, put))
     };
     let hashes_agree = evidence
         .hashes
@@ -102,11 +105,11 @@ pub fn judge(evidence: &Evidence) -> Failures {
     let mut failures = Failures::from([
         (
             Failure::NeverReady,
-            count(|session| session.ready_at.or(session.lost_at).is_none()),
+            count(&|session| session.ready_at.or(session.lost_at).is_none()),
         ),
         (
             Failure::LiveSessionLost,
-            count(|session| session.lost_at.is_some()),
+            count(&|session| session.lost_at.is_some()),
         ),
         (Failure::LeaseEndedEarly, evidence.leases_early + lost_early),
         (
@@ -124,7 +127,7 @@ pub fn judge(evidence: &Evidence) -> Failures {
             evidence.listing.data_keys.abs_diff(data_keys),
         ),
         (Failure::RevisionOutOfOrder, misordered(writes)),
-        (Failure::TokenOutOfOrder, count(has_old_token)),
+        (Failure::TokenOutOfOrder, count(&has_old_token)),
         (Failure::HashesDiffer, (!hashes_agree).into()),
         (
             Failure::ElectionWithoutFault,
@@ -168,9 +171,12 @@ fn compare_keys(evidence: &Evidence) -> (u64, u64) {
             let key = place.ok().map(|place| stored[place]);
             unexplained = unexplained.saturating_sub(key.is_some().into());
             let may_be_rewritten = session.has_repeated && number < KEYS - 1;
+            // A repeated join finds its candidacy, and is answered with its own revision.
+            let may_be_older = session.has_repeated && evidence.workload.options.attach;
             let is_right = key.is_some_and(|key| {
                 key.lease == lease
-                    && (key.create_revision..=key.mod_revision).contains(&revision)
+                    && key.create_revision <= revision
+                    && (revision <= key.mod_revision || may_be_older && number == KEYS - 1)
                     && (may_be_rewritten || key.create_revision == key.mod_revision)
             });
             wrong +=

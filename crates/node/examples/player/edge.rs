@@ -149,6 +149,9 @@ impl<'a> Edge<'a> {
         for index in std::mem::take(&mut self.next_steps) {
             let session = &record.sessions[index];
             let command = match session.lease {
+                None if self.workload.options.attach => {
+                    self.workload.join(session.instance, session.has_repeated)
+                }
                 None => self.workload.grant(session.instance),
                 Some(lease) => {
                     self.workload
@@ -296,7 +299,8 @@ impl<'a> Edge<'a> {
             Purpose::Start(index) => Some(&record.sessions[index]),
             Purpose::Background { .. } => None,
         };
-        let is_grant = session.is_some_and(|session| session.lease.is_none());
+        let is_grant =
+            answer.joined.is_none() && session.is_some_and(|session| session.lease.is_none());
         let has_repeated = session.is_some_and(|session| session.has_repeated);
         let mut note_error = |error: &str| *record.errors.entry(error.into()).or_default() += 1;
         match &answer.error {

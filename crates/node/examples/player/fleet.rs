@@ -100,6 +100,12 @@ impl Session {
             self.has_failed = true;
             return;
         }
+        if let Some(lease) = answer.joined {
+            (self.lease, self.safe_until) = (Some(lease), granted_until);
+            (self.revisions, self.keys_written) = ([answer.number; KEYS], KEYS);
+            self.ready_at = Some(now);
+            return;
+        }
         if self.lease.is_none() {
             (self.lease, self.safe_until) = (Some(answer.number), granted_until);
             return;

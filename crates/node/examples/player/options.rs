@@ -76,6 +76,9 @@ pub struct Options {
     /// The TTL of the sessions that start after the blip [default: --ttl]
     #[arg(long, value_parser = value_parser!(u64).range(2..=86_400))]
     pub new_ttl: Option<u64>,
+    /// Start each instance with one command, as the libraries do through the Attach call
+    #[arg(long)]
+    pub attach: bool,
     /// How the starts are spread over the ramp
     #[arg(long, value_enum, default_value_t = Arrival::Even)]
     pub arrival: Arrival,

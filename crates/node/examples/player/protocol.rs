@@ -81,6 +81,9 @@ pub struct Answer {
     pub lease_not_found: bool,
     #[prost(string, optional, tag = "4")]
     pub error: Option<String>,
+    /// A join's lease. Its `number` is its revision.
+    #[prost(int64, optional, tag = "5")]
+    pub joined: Option<i64>,
 }
 
 #[derive(Clone, Copy, Message)]

@@ -25,7 +25,7 @@ use crate::{
         Answer, Call, Expiry, Listing, Position, Request, Response, StoredKey, VoterStatus,
         pop_frame, push_frame,
     },
-    workload::{DATA_PREFIX, digest},
+    workload::{DATA_PREFIX, KEYS, digest},
 };
 
 /// The environment variable that makes this program a voter. It holds a [`VoterConfig`] as JSON.
@@ -198,7 +198,9 @@ impl Voter {
     }
 
     fn answer(&self, reply: Result<Reply, Status>, is_grant: bool) -> Answer {
+        let join = reply.as_ref().ok().filter(|it| it.steps().count() == KEYS);
         let mut answer = Answer {
+            joined: join.and_then(Reply::granted).map(|it| it.lease),
             existed: reply.as_ref().is_ok_and(|reply| !reply.succeeded()),
             lease_not_found: reply
                 .as_ref()

@@ -5,8 +5,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_state::{Caller, Command, Op};
-use tidewater_wire::pb::{self, request_op::Request};
+use tidewater_state::{Caller, Command, LeasedTxn, Op};
+use tidewater_wire::{
+    KeyRange,
+    attach::OF_THE_GRANT,
+    pb::{self, request_op::Request},
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::options::{Arrival, KeyShape, MAX_VALUE_BYTES, Options};
@@ -100,13 +104,42 @@ impl Workload {
         )
     }
 
+    /// The whole start, as the libraries send it.
+    pub fn join(&self, instance: u64, is_repeat: bool) -> Command {
+        let mut puts: Vec<_> = (0..KEYS)
+            .map(|key| self.leased_put(instance, OF_THE_GRANT, key))
+            .collect();
+        let candidacy = puts.pop().expect("it has keys");
+        let key = candidacy.key.clone();
+        let election = key.slice(..=key.iter().rposition(|&byte| byte == b'/').unwrap_or(0));
+        let mut stand = campaign(candidacy);
+        stand.success.insert(0, nested(look_ahead(election)));
+        let alone = |put| pb::TxnRequest {
+            success: only(Request::RequestPut(put)),
+            ..Default::default()
+        };
+        let steps = puts.into_iter().map(alone).chain([stand]);
+        let join = LeasedTxn {
+            ttl: self.ttl(instance).as_secs() as i64,
+            txn: pb::TxnRequest {
+                success: steps.map(nested).collect(),
+                ..Default::default()
+            },
+            id: self.random(Stream::Identity, instance),
+            // The player's voters answer or die, so no earlier attempt needs to be barred.
+            attempt: 0,
+            witnesses: Vec::from_iter(is_repeat.then_some(key)),
+        };
+        self.command(instance, Op::LeasedTxn(Box::new(join)))
+    }
+
     /// The put or the campaign that writes the instance's key number `key`.
     pub fn write_key(&self, instance: u64, lease: i64, key: usize) -> Command {
         let put = self.leased_put(instance, lease, key);
         self.command(
             instance,
             if key == KEYS - 1 {
-                campaign(put)
+                Op::Txn(campaign(put))
             } else {
                 Op::Put(put)
             },
@@ -133,6 +166,7 @@ impl Workload {
                 value_bytes,
             ),
             2 => (format!("{prefix}{}", self.name(id)), value_bytes),
+            _ if self.options.attach => (format!("{prefix}{}/{id:x}-0", self.name(service)), 16),
             _ => (format!("{prefix}{}/{lease:x}", self.name(service)), 16),
         };
         pb::PutRequest {
@@ -207,14 +241,9 @@ impl Workload {
 }
 
 /// Puts the key if it is absent and reads it otherwise, so that a repeat keeps the first token.
-fn campaign(put: pb::PutRequest) -> Op {
+fn campaign(put: pb::PutRequest) -> pb::TxnRequest {
     let key = put.key.clone();
-    let only = |request| {
-        vec![pb::RequestOp {
-            request: Some(request),
-        }]
-    };
-    Op::Txn(pb::TxnRequest {
+    pb::TxnRequest {
         compare: vec![pb::Compare {
             key: key.clone(),
             target: pb::compare::CompareTarget::Create.into(),
@@ -226,5 +255,43 @@ fn campaign(put: pb::PutRequest) -> Op {
             key,
             ..Default::default()
         })),
-    })
+    }
+}
+
+/// Reads the youngest candidate, provided that every key in the election has a lease.
+fn look_ahead(election: Bytes) -> pb::TxnRequest {
+    let (key, range_end) = KeyRange::prefix(election).into_wire();
+    let all = pb::RangeRequest {
+        key: key.clone(),
+        range_end: range_end.clone(),
+        sort_target: pb::range_request::SortTarget::Create.into(),
+        sort_order: pb::range_request::SortOrder::Descend.into(),
+        ..Default::default()
+    };
+    pb::TxnRequest {
+        compare: vec![pb::Compare {
+            key,
+            range_end,
+            target: pb::compare::CompareTarget::Lease.into(),
+            result: pb::compare::CompareResult::NotEqual.into(),
+            target_union: Some(pb::compare::TargetUnion::Lease(0)),
+        }],
+        success: only(Request::RequestRange(pb::RangeRequest {
+            limit: 1,
+            ..all.clone()
+        })),
+        failure: only(Request::RequestRange(all)),
+    }
+}
+
+fn nested(txn: pb::TxnRequest) -> pb::RequestOp {
+    pb::RequestOp {
+        request: Some(Request::RequestTxn(txn)),
+    }
+}
+
+fn only(request: Request) -> Vec<pb::RequestOp> {
+    vec![pb::RequestOp {
+        request: Some(request),
+    }]
 }

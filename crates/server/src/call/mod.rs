@@ -305,9 +305,8 @@ impl Call {
     /// What `op` takes of the node's write credit.
     pub fn weigh(&self, op: &Op) -> u64 {
         let compared = match op {
-            Op::Txn(txn) => self.keys_compared(txn),
             Op::Push(push) => self.backend().state().count(&push.range()),
-            _ => 0,
+            _ => op.txn().map_or(0, |txn| self.keys_compared(txn)),
         };
         let kept = op.kept_bytes(|| self.backend().state());
         credit::weight(

@@ -7,14 +7,18 @@ use tidewater_wire::{
     authpb::{Permission, permission::Type},
 };
 
-use crate::{range::key_range, tree::Tree};
+use crate::{keys::head, range::key_range, tree::Tree};
 
 /// It is quicker to check this many keys one by one than to skip intervals.
 const FEW_KEYS: usize = 8;
 
 /// Half-open intervals in order, none touching another.
 #[derive(Clone)]
-pub(super) struct Coverage(Vec<(Bytes, End)>);
+pub(super) struct Coverage {
+    intervals: Vec<(Bytes, End)>,
+    /// The [`head`] of each interval's start and of its end.
+    heads: Vec<[u128; 2]>,
+}
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum End {
@@ -47,13 +51,32 @@ impl Coverage {
             }
             touches
         });
-        Self(intervals)
+        let heads = intervals.iter().map(|(start, end)| match end {
+            End::Before(end) => [head(start), head(end)],
+            End::Never => [head(start), u128::MAX],
+        });
+        Self {
+            heads: heads.collect(),
+            intervals,
+        }
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let wanted = head(key);
+        let started = self.heads.partition_point(|[start, _]| *start <= wanted);
+        match self.heads[..started].last() {
+            None => false,
+            Some(bounds) if bounds.contains(&wanted) => self.reach_from(key).is_some(),
+            Some([_, end]) => wanted < *end,
+        }
     }
 
     /// The end of the interval that holds `key`.
     fn reach_from(&self, key: &[u8]) -> Option<&End> {
-        let started = self.0.partition_point(|(start, _)| &start[..] <= key);
-        match &self.0[..started].last()?.1 {
+        let started = self
+            .intervals
+            .partition_point(|(start, _)| &start[..] <= key);
+        match &self.intervals[..started].last()?.1 {
             End::Before(end) if &end[..] <= key => None,
             end => Some(end),
         }
@@ -62,7 +85,7 @@ impl Coverage {
 
 /// Whether the roles cover any key.
 pub(super) fn covers_any<'a>(mut roles: impl Iterator<Item = &'a Coverage>) -> bool {
-    roles.any(|role| !role.0.is_empty())
+    roles.any(|role| !role.intervals.is_empty())
 }
 
 /// Whether some key is covered by a role of each side.
@@ -71,7 +94,7 @@ where
     Roles: Iterator<Item = &'a Coverage> + Clone,
 {
     let starts_within = |one: &Roles, other: &Roles| {
-        let mut intervals = one.clone().flat_map(|role| &role.0);
+        let mut intervals = one.clone().flat_map(|role| &role.intervals);
         intervals.any(|(start, _)| other.clone().any(|role| role.reach_from(start).is_some()))
     };
     starts_within(&ours, &theirs) || starts_within(&theirs, &ours)
@@ -101,7 +124,9 @@ pub(super) fn covers_each<'a>(
     let roles: SmallVec<[_; 8]> = roles.collect();
     let reach_from = |key| roles.iter().filter_map(|role| role.reach_from(key)).max();
     if keys.len() <= FEW_KEYS {
-        return keys.iter().all(|record| reach_from(record.key()).is_some());
+        return keys
+            .iter()
+            .all(|record| roles.iter().any(|role| role.contains(record.key())));
     }
     let mut unchecked = 0..keys.len();
     while let Some(first) = keys.records(unchecked).next() {
@@ -112,4 +137,37 @@ pub(super) fn covers_each<'a>(
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_contained_exactly_if_a_permission_names_it() {
+        let pieces: [&[u8]; 5] = [b"", b"\0", b"a", b"/fifteen-bytes/", &[0xff; 16]];
+        let key =
+            |n: usize| Bytes::from([n / 25 % 5, n / 5 % 5, n % 5].map(|at| pieces[at]).concat());
+        let keys: Vec<_> = (0..125).map(key).collect();
+        for n in (0..125 * 125).step_by(3) {
+            let bounds = [(n / 125, n), (n / 7, n / 11)].map(|(start, end)| (key(start), key(end)));
+            let permissions: Vec<_> = (bounds.into_iter())
+                .filter(|(key, end)| !key_range(key, end).is_empty())
+                .map(|(key, range_end)| Permission {
+                    perm_type: Type::Write.into(),
+                    key,
+                    range_end,
+                })
+                .collect();
+            let coverage = Coverage::new(&permissions, Type::Write);
+            for key in &keys {
+                let names_key = |it: &Permission| key_range(&it.key, &it.range_end).contains(key);
+                assert_eq!(
+                    coverage.contains(key),
+                    permissions.iter().any(names_key),
+                    "{key:?} in {permissions:?}"
+                );
+            }
+        }
+    }
 }

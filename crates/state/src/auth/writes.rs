@@ -2,11 +2,17 @@
 
 use tidewater_wire::{
     KeyRange, LeaseId, Status,
+    attach::OF_THE_GRANT,
+    errors,
     pb::{self, alarm_request::AlarmAction, request_op::Request},
 };
 
-use super::Auth;
-use crate::{Caller, Op, Push, range::key_range, validate::both_branches};
+use super::{Access, Auth};
+use crate::{
+    Caller, Op, Push,
+    range::key_range,
+    validate::{both_branches, require},
+};
 
 /// Whether the caller may write every key of a lease, which the rules alone cannot tell.
 pub type LeaseCheck<'a> = &'a dyn Fn(LeaseId) -> Result<(), Status>;
@@ -26,6 +32,10 @@ impl Auth {
             Op::Put(put) => self.authorize_put(caller, put, lease),
             Op::DeleteRange(delete) => self.authorize_delete(caller, delete),
             Op::Txn(txn) => self.authorize_txn(caller, txn, lease),
+            Op::LeasedTxn(leased) => self.authorize_txn(caller, &leased.txn, &|id| match id.0 {
+                OF_THE_GRANT => Ok(()),
+                _ => lease(id),
+            }),
             Op::Join(join) => self.authorize_txn(caller, &join.txn(join.lease_key()), lease),
             Op::Push(push) => self.authorize_push(caller, push),
             Op::LeaseRevoke(request) => lease(LeaseId(request.id)),
@@ -71,7 +81,14 @@ impl Auth {
         if !self.enabled() {
             return Ok(());
         }
-        self.authorize_write(caller, &KeyRange::Key(put.key.clone()), put.prev_kv)?;
+        if let Some(user) = self.restricted(caller)? {
+            let may = |access| {
+                self.coverages(user, access)
+                    .any(|role| role.contains(&put.key))
+            };
+            let is_allowed = may(Access::Write) && (!put.prev_kv || may(Access::Read));
+            require(is_allowed, errors::PERMISSION_DENIED)?;
+        }
         match put.lease {
             0 => Ok(()),
             id => lease(LeaseId(id)),

@@ -33,6 +33,7 @@ use crate::{
     keys::Totals,
     lease::Grace,
     queue::KeyOwner,
+    repeats::{Repeat, Repeats},
     tenants::Grantee,
     tree::{Child, Tree},
 };
@@ -138,6 +139,8 @@ struct Head {
     moving: Option<tidewater_wire::operatorpb::MoveState>,
     #[prost(message, optional, tag = "65")]
     grace: Option<Grace>,
+    #[prost(message, repeated, tag = "66")]
+    repeats: Vec<Repeat>,
 }
 
 #[derive(Message)]
@@ -301,7 +304,10 @@ impl State {
 
     fn head(&self) -> Head {
         Head {
-            version: if self.read_only_switches > 0 || self.leases.needs_format_7() {
+            version: if self.read_only_switches > 0
+                || !self.repeats.is_empty()
+                || self.leases.needs_format_7()
+            {
                 4
             } else if !self.keys.owners.is_empty() {
                 3
@@ -313,6 +319,7 @@ impl State {
             epoch: self.epoch.0,
             longest_lock_ttl: self.longest_lock_ttl,
             chosen: self.chosen.save(),
+            repeats: self.repeats.save(),
             hash: self.hash(),
             revision: self.revision.0,
             compacted: self.compacted.0,
@@ -356,6 +363,7 @@ impl State {
             epoch: Revision(head.epoch),
             longest_lock_ttl: head.longest_lock_ttl,
             chosen: head.chosen.map(Into::into).unwrap_or_default(),
+            repeats: Repeats::load(head.repeats),
             grants_from_ms: head.grants_from_ms,
             inherited_ttl_ms: head.inherited_ttl_ms,
             read_only_switches: head.read_only_switches,

@@ -60,6 +60,7 @@ impl State {
     pub fn encode_rules(&self) -> Vec<u8> {
         let bare = Self {
             chosen: Default::default(),
+            repeats: Default::default(),
             chronicle: Default::default(),
             quiet_spans: Default::default(),
             ..self.clone()

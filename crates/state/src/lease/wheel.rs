@@ -18,8 +18,8 @@ use crate::indexed_map::IndexedMap;
 
 const SLOT_MS: u64 = 32;
 /// With more stale items than this for each live one, a slot that is half stale is tidied. Clients
-/// renew three times in a TTL, so only unusual ones get there.
-const STALE_PER_LIVE: usize = 4;
+/// renew three times in a TTL, or nine times in a lengthened one, so only unusual ones get there.
+const STALE_PER_LIVE: usize = 10;
 /// A sample looks at this many items of a slot. A fleet of a million puts 12,000 in each.
 const SAMPLE_ITEMS: usize = 128;
 
@@ -138,6 +138,7 @@ impl Wheel {
         is_live: impl Fn(Item) -> bool + Copy,
     ) -> impl Iterator<Item = Item> {
         let near = self.near[self.passed..].iter().copied();
+        let near = near.take_while(move |item| item.0 < end_ms);
         let near = near.filter(move |item| is_live(*item));
         let slots = self.slots.range(..slots_before(end_ms));
         let later = slots.flat_map(move |(_, slot)| slot.in_order(is_live));

@@ -76,7 +76,16 @@ impl State {
             self.revision.0 += leases.len() as i64;
             Box::new(move || *result = Deletions::of(leases, before, keyspace))
         });
-        pool.run_beside(|| self.leases.remove_all(ids), jobs.collect());
+        // With these two taken out, each of the three tables can be left to another thread.
+        let mut owners = std::mem::take(&mut self.leases.owners);
+        let mut grantees = std::mem::take(&mut self.leases.grantees);
+        let of_users: [Job; 2] = [
+            Box::new(|| grantees.forget_all(ids)),
+            Box::new(|| owners.forget_all(ids)),
+        ];
+        let jobs = of_users.into_iter().chain(jobs).collect();
+        pool.run_beside(|| self.leases.remove_all(ids), jobs);
+        (self.leases.owners, self.leases.grantees) = (owners, grantees);
         results
     }
 

@@ -26,7 +26,7 @@ pub(crate) use self::put_queue::PutQueue;
 use crate::{Change, Command, Reply, State, Sweep, Terms, tree::BATCH_KEYS};
 
 /// A thread that finishes early takes another job, which evens out a late start or a slow core.
-const JOBS_PER_THREAD: usize = 3;
+const JOBS_PER_THREAD: usize = 4;
 /// A fleet's commands take about a megabyte of memory in this many.
 const COMMANDS_PER_PREFAULT: u64 = 2048;
 
@@ -62,7 +62,7 @@ impl Workers for NoWorkers {
 pub struct BatchSizes {
     /// With less, waking other threads takes longer than it saves.
     pub min_keys: usize,
-    /// Readers wait for a whole batch. The default takes four threads about a millisecond.
+    /// Readers wait for a whole batch. The default takes four threads about two milliseconds.
     pub max_keys: usize,
     /// The least for one job.
     pub job_keys: usize,
@@ -77,7 +77,7 @@ impl Default for BatchSizes {
     fn default() -> Self {
         Self {
             min_keys: 512,
-            max_keys: 2048,
+            max_keys: 4096,
             job_keys: 48,
         }
     }

@@ -67,7 +67,7 @@ impl PutQueue {
     pub(super) fn flush(&mut self, keys: &mut Keyspace, pool: &Pool, changes: &mut Vec<Change>) {
         let mut upserts: Vec<_> = (self.puts.iter().zip(0..))
             .map(|((put, revision), order)| {
-                keys.tree.route(
+                Routed::later(
                     order,
                     Upsert {
                         put,

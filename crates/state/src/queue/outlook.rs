@@ -57,6 +57,7 @@ impl Proposal {
         };
         let concerns = self.commands.iter().map(|command| match &command.op {
             Op::Put(_) | Op::LeaseGrant(_) | Op::ChosenGrant(_) | Op::Claim(_) => Concern::Proposer,
+            Op::LeasedTxn(leased) if !deletes(&leased.txn) => Concern::Proposer,
             // Leaders stay long, so a campaign would wait for a release in vain.
             Op::Join(join) => joins(join.names_token.then(|| join.prefix.clone())),
             Op::DeleteRange(deletion) => releases(deletion),

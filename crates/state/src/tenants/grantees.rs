@@ -6,14 +6,15 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use prost::Message;
+use prost::{Message, encoding::string};
+use smallvec::SmallVec;
 use tidewater_wire::{LeaseId, Status, errors, pb};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::user_of;
 use crate::{
     Caller, Rules, State, Terms, auth::ROOT, keys::cost, lease_map::LeaseMap, prefetch::prefetch,
-    validate::require,
+    tree::BATCH_KEYS, validate::require,
 };
 
 #[derive(Clone, Default)]
@@ -65,6 +66,13 @@ impl Grantees {
         if !self.is_empty() {
             let grantees = self.by_lease.get_all(leases.iter().copied());
             grantees.for_each(|grantee| prefetch(grantee.user.as_str()));
+        }
+    }
+
+    pub fn forget_all(&mut self, leases: &[LeaseId]) {
+        for some in leases.chunks(BATCH_KEYS) {
+            self.warm(some);
+            some.iter().for_each(|lease| self.forget(*lease));
         }
     }
 
@@ -134,13 +142,21 @@ impl Grantees {
 impl Grantee {
     /// It leaves out the fields that 0.4.0 skips, or that release would call a sound backup damaged.
     fn digest(&self, lease: LeaseId) -> u64 {
-        let known = Self {
-            user: self.user.clone(),
+        let mut known = SmallVec::<[u8; 64]>::new();
+        if !self.user.is_empty() {
+            known.resize(string::encoded_len(1, &self.user), 0);
+            string::encode(1, &self.user, &mut known.as_mut_slice());
+        }
+        let rest = Self {
+            user: String::new(),
             is_strict: false,
             last_roles: Vec::new(),
             ..*self
         };
-        xxh3_64_with_seed(&known.encode_to_vec(), !lease.0.cast_unsigned())
+        let start = known.len();
+        known.resize(start + rest.encoded_len(), 0);
+        rest.encode_raw(&mut &mut known[start..]);
+        xxh3_64_with_seed(&known, !lease.0.cast_unsigned())
     }
 }
 

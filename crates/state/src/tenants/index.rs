@@ -12,6 +12,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use tidewater_wire::KeyRange;
 
+use crate::keys::head;
+
 #[derive(Default)]
 pub(super) struct Index {
     /// Where each stretch starts, in order. No limit counts a key before the first.
@@ -86,15 +88,6 @@ impl Index {
             (range, &limits[..])
         })
     }
-}
-
-/// Padding with zeros can make unequal keys tie, but never reverses their order.
-fn head(key: &[u8]) -> u128 {
-    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; 16];
-        padded[..key.len()].copy_from_slice(key);
-        padded
-    }))
 }
 
 /// The first key after `range`.

@@ -63,7 +63,10 @@ pub struct TenantLimits {
     limits: Vec<Limit>,
     /// The keys that each one counts.
     ranges: Vec<Vec<KeyRange>>,
-    /// These find the limits on prefixes, on bytes and on leases that count a key.
+    /// For each limit, the limit whose tally it reads. Limits on the bytes of the same keys, such as
+    /// those of users with the same roles, share the tally of the first.
+    tally_of: Vec<usize>,
+    /// These find the limits on prefixes, and the tallies of bytes and of leases, that count a key.
     prefix_index: Index,
     byte_index: Index,
     lease_index: Index,
@@ -81,8 +84,18 @@ impl TenantLimits {
             _ => Vec::new(),
         };
         let ranges: Vec<_> = limits.iter().map(counted).collect();
-        let [byte_index, lease_index] = [Resource::Bytes, Resource::Leases]
-            .map(|resource| Index::new(&ranges, |at| limits[at].resource() == resource));
+        let mut first_with = HashMap::default();
+        let tally_of: Vec<_> = (limits.iter().enumerate())
+            .map(|(at, limit)| match limit.resource() {
+                Resource::Bytes => *first_with.entry(&ranges[at]).or_insert(at),
+                _ => at,
+            })
+            .collect();
+        let [byte_index, lease_index] = [Resource::Bytes, Resource::Leases].map(|resource| {
+            Index::new(&ranges, |at| {
+                tally_of[at] == at && limits[at].resource() == resource
+            })
+        });
         let user_limits = limits.partition_point(|limit| !name(limit).0);
         let mut by_user = HashMap::default();
         for (at, limit) in limits.iter().enumerate() {
@@ -100,6 +113,7 @@ impl TenantLimits {
             },
             limits: list.limits,
             prefix_index: Index::new(&ranges, |at| at >= user_limits),
+            tally_of,
             byte_index,
             lease_index,
             by_user,

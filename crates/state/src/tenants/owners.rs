@@ -8,7 +8,7 @@ use imbl::{GenericHashMap, shared_ptr::DefaultSharedPtr};
 use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::lease_map::LeaseMap;
+use crate::{lease_map::LeaseMap, tree::BATCH_KEYS};
 
 #[derive(Clone, Default)]
 pub(crate) struct Owners {
@@ -30,6 +30,13 @@ impl Owners {
 
     pub fn warm(&self, leases: &[LeaseId]) {
         self.by_lease.warm(leases);
+    }
+
+    pub fn forget_all(&mut self, leases: &[LeaseId]) {
+        for some in leases.chunks(BATCH_KEYS) {
+            self.warm(some);
+            some.iter().for_each(|lease| self.forget(*lease));
+        }
     }
 
     pub fn digest(&self) -> u64 {

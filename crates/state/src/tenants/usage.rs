@@ -63,7 +63,12 @@ impl TenantLimits {
     fn binding(&self, caller: &Caller, key: &[u8]) -> impl Iterator<Item = usize> {
         // Of a user's limits, only that on bytes counts keys.
         let own = self.of_user(caller, Resource::Bytes);
-        let own = own.filter(|own| self.byte_index.at(key).binary_search(own).is_ok());
+        let own = own.filter(|own| {
+            self.byte_index
+                .at(key)
+                .binary_search(&self.tally_of[*own])
+                .is_ok()
+        });
         own.into_iter()
             .chain(self.prefix_index.at(key).iter().copied())
     }
@@ -95,7 +100,7 @@ impl Usage {
     /// Takes note of what a command or an expiry did.
     #[inline]
     pub fn note(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
-        if !self.limits.is_empty() {
+        if !self.limits.is_empty() && (!changes.is_empty() || sweep.is_some()) {
             self.note_bytes(self.measure_bytes(changes, sweep));
             self.note_leases(changes, sweep);
         }
@@ -159,7 +164,7 @@ impl State {
     fn limit_used(&self, at: usize) -> Option<u64> {
         let (limit, tally) = (
             &self.keys.usage.limits.limits[at],
-            &self.keys.usage.tallies[at],
+            &self.keys.usage.tallies[self.keys.usage.limits.tally_of[at]],
         );
         match (limit.resource(), &limit.tenant) {
             (Resource::Bytes, _) => Some(tally.bytes),
@@ -177,7 +182,8 @@ impl State {
         }
         let kept = |at: usize| {
             let before = old.limits.position(&limits.limits[at])?;
-            (old.limits.ranges[before] == limits.ranges[at]).then(|| old.tallies[before].clone())
+            (old.limits.ranges[before] == limits.ranges[at])
+                .then(|| old.tallies[old.limits.tally_of[before]].clone())
         };
         let kept: Vec<_> = limits.positions().map(kept).collect();
         let mut counted = vec![Tally::default(); kept.len()];

@@ -73,22 +73,32 @@ impl Tree {
 
     /// The records from `position` on, for a reader of very many.
     pub fn walk(&self, position: usize) -> impl Iterator<Item = &Record> {
-        self.walk_entries(position..self.len())
-            .map(|entry| &entry.record)
+        self.walk_span(position..self.len())
     }
 
-    pub(super) fn walk_entries(&self, mut span: Span) -> impl Iterator<Item = &Entry> {
+    /// As [`Tree::records`], for a reader who looks into each.
+    pub fn walk_span(&self, span: Span) -> impl Iterator<Item = &Record> {
+        self.walk_entries(span).map(|entry| &entry.record)
+    }
+
+    pub(super) fn walk_entries(&self, span: Span) -> impl Iterator<Item = &Entry> {
+        ahead(self.entries_by_twig(span), |entry| entry.record.prefetch())
+    }
+
+    /// Asks for all the leaves of a branch together.
+    pub(super) fn entries_by_twig(&self, mut span: Span) -> impl Iterator<Item = &Entry> {
         let twigs = std::iter::from_fn(move || {
             let (twig, start) = (!span.is_empty()).then(|| self.twig_at(span.start))?;
             let count = span.len().min(twig.len() - start);
             span.start += count;
-            if let Node::Branch(leaves, _) = &*twig.root {
-                leaves.iter().for_each(|leaf| leaf.tree.prefetch());
-                leaves.iter().for_each(|leaf| leaf.tree.root.prefetch());
+            if let Node::Branch(children, _) = &*twig.root {
+                let leaves = || overlapping(children, start..start + count);
+                leaves().for_each(|(leaf, _)| leaf.prefetch());
+                leaves().for_each(|(leaf, _)| leaf.root.prefetch());
             }
             Some(twig.entries(start..start + count))
         });
-        ahead(twigs.flatten(), |entry| entry.record.prefetch())
+        twigs.flatten()
     }
 
     /// The lowest branch that holds `position`, if there is any, and the position within that.

@@ -80,7 +80,9 @@ struct Entry {
     created: Revision,
     /// A hash of the key. Bisecting a leaf misses the cache at each record that it compares;
     /// scanning these finds a present key at the cost of one.
-    fingerprint: u64,
+    fingerprint: u32,
+    /// Copied too: each of our libraries' campaigns asks this of every key in its election.
+    is_leased: bool,
 }
 
 impl Tree {
@@ -112,6 +114,33 @@ impl Tree {
             Node::Leaf(entries) => find(entries, key).map(|at| &entries[at].record),
             Node::Branch(children, heads) => children[route(children, heads, key)].tree.get(key),
         }
+    }
+
+    /// The lowest subtree that is sure to have all of `range`. Positions in it are quicker to find.
+    pub fn around(&self, range: &KeyRange) -> &Self {
+        let Node::Branch(children, heads) = &*self.root else {
+            return self;
+        };
+        let at = route(children, heads, range.start());
+        let is_within = children.get(at + 1).is_none_or(|next| match range {
+            KeyRange::Key(_) => true,
+            KeyRange::Between(_, end) => end[..] <= next.floor[..],
+            KeyRange::From(_) => false,
+        });
+        match is_within {
+            true => children[at].tree.around(range),
+            false => self,
+        }
+    }
+
+    pub fn count(&self, range: &KeyRange) -> usize {
+        self.around(range).span(range).len()
+    }
+
+    /// How many records from the start of `span` on have a lease. It reads none of them.
+    pub fn leased_run(&self, span: Span) -> usize {
+        let entries = self.entries_by_twig(span);
+        entries.take_while(|entry| entry.is_leased).count()
     }
 
     /// The positions of the keys in `range`.
@@ -411,8 +440,8 @@ impl Tree {
     }
 }
 
-fn fingerprint(key: &[u8]) -> u64 {
-    xxh3_64(key)
+fn fingerprint(key: &[u8]) -> u32 {
+    xxh3_64(key) as u32
 }
 
 fn find(entries: &[Entry], key: &[u8]) -> Option<usize> {
@@ -609,6 +638,7 @@ impl From<Record> for Entry {
         Self {
             created: record.create_revision(),
             fingerprint: fingerprint(record.key()),
+            is_leased: record.lease().0 != 0,
             record,
         }
     }

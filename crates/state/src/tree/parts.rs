@@ -1,7 +1,8 @@
 //! Making many edits at once, with each thread in subtrees of its own.
 //!
 //! 1. Each edit is given its *route*: the children that lead to its key through the top of the tree.
-//! 2. The edits are sorted by route, and the tree is cut until no *part* has too many of them.
+//! 2. The edits are sorted by route, and the tree is cut until no *part* has too many of them. Edits that
+//!    came without a route get only as much of one as that takes.
 //! 3. Jobs edit the parts. A part's root is neither split nor merged, since its parent is shared.
 //! 4. One thread mends the top of the tree: its summaries, and roots that are full or sparse.
 //!
@@ -32,6 +33,21 @@ pub(crate) struct Routed<E> {
     /// Edits with one route are made in this order.
     pub order: u32,
     pub edit: E,
+}
+
+impl<E> Routed<E> {
+    /// Leaves its route to [`Tree::edit_in_parts`]. All the edits of a batch must, or none.
+    pub fn later(order: u32, edit: E) -> Self {
+        Self {
+            route: Route::default(),
+            order,
+            edit,
+        }
+    }
+
+    fn rank(&self) -> u64 {
+        u64::from(u32::from_be_bytes(self.route)) << 32 | u64::from(self.order)
+    }
 }
 
 /// The subtree that holds an edit's key.
@@ -89,11 +105,10 @@ impl Tree {
         job_count: usize,
         run: impl FnOnce(Vec<Job<'_>>),
     ) {
-        edits.sort_unstable_by_key(|it| {
-            u64::from(u32::from_be_bytes(it.route)) << 32 | u64::from(it.order)
-        });
+        edits.sort_unstable_by_key(Routed::rank);
         let (total, mut parts) = (edits.len(), Vec::new());
-        self.cut(0, edits, total.div_ceil(job_count), &mut parts);
+        let finest = self.len() / FINEST_SHARE;
+        self.cut(0, edits, (total.div_ceil(job_count), finest), &mut parts);
 
         let (mut jobs, mut shares, mut given) = (Vec::<Job>::new(), Vec::new(), 0);
         for part in parts {
@@ -112,13 +127,23 @@ impl Tree {
         self.lower_root();
     }
 
-    fn cut<'a, E>(
+    fn cut<'a, E: Edit>(
         &'a mut self,
         level: usize,
         edits: &'a mut [Routed<E>],
-        max_edits: usize,
+        (max_edits, finest): (usize, usize),
         parts: &mut Vec<Share<'a, E>>,
     ) {
+        if edits.len() > max_edits
+            && edits[0].route.get(level) == Some(&0)
+            && self.len() > finest
+            && let Node::Branch(children, heads) = &*self.root
+        {
+            for it in edits.iter_mut() {
+                it.route[level] = route(children, heads, it.edit.key()) as u8 + 1;
+            }
+            edits.sort_unstable_by_key(Routed::rank);
+        }
         if is_part(level, edits, max_edits) {
             return parts.push((self, edits));
         }
@@ -129,7 +154,7 @@ impl Tree {
         for edits in edits.chunk_by_mut(|a, b| a.route[level] == b.route[level]) {
             let step = usize::from(edits[0].route[level]);
             let child = children.nth(step - passed - 1).expect("the route holds");
-            child.tree.cut(level + 1, edits, max_edits, parts);
+            child.tree.cut(level + 1, edits, (max_edits, finest), parts);
             passed = step;
         }
     }

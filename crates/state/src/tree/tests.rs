@@ -106,7 +106,7 @@ proptest! {
             }
             if other % 3 == 0 {
                 // From one key in 64 to all of them, over some part of the tree.
-                let chosen = |key: &[u8]| fingerprint(key) % 64 <= u64::from(count % 80);
+                let chosen = |key: &[u8]| fingerprint(key) % 64 <= u32::from(count % 80);
                 let gone = model.extract_if(key(first / 2).., |key, _| chosen(key));
                 let gone: Vec<_> = gone.map(|(_, record)| record).collect();
                 let subset = Tree::from_leaves(Tree::pack(gone.clone()));
@@ -240,14 +240,15 @@ fn edits_in_parts_leave_a_sound_tree_in_whatever_order_the_jobs_run() {
             let key = format!("{:05}", (first + step * stride) % SPACE);
             let created = Revision((round * SPACE + step) as i64);
             let record = Record::new(key.as_bytes(), b"", created, created, 1, LeaseId(0));
-            tree.route(
-                step as u32,
-                TestEdit {
-                    record,
-                    removes,
-                    replaced: None,
-                },
-            )
+            let edit = TestEdit {
+                record,
+                removes,
+                replaced: None,
+            };
+            match round % 2 {
+                0 => tree.route(step as u32, edit),
+                _ => Routed::later(step as u32, edit),
+            }
         };
         let mut edits: Vec<_> = (0..count).map(edit).collect();
         tree.edit_in_parts(&mut edits, 1 << random.random_range(0..10), |mut jobs| {

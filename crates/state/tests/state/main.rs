@@ -5,6 +5,7 @@ mod chains;
 mod differential;
 mod encodings;
 mod lease_terms;
+mod leased_txns;
 mod leases;
 mod limits;
 mod list_cache;

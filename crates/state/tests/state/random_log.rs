@@ -6,9 +6,12 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_state::{AuthOp, CallId, Caller, Command, Join, Op, Proposal, Rules, State, has};
+use tidewater_state::{
+    AuthOp, CallId, Caller, Command, Join, LeasedTxn, Op, Proposal, Rules, State, has,
+};
 use tidewater_wire::{
     LeaseId,
+    attach::OF_THE_GRANT,
     authpb::permission::Type,
     operatorpb::Resource,
     pb::{self, compare::TargetUnion, request_op::Request},
@@ -194,7 +197,21 @@ impl RandomLog {
 
     fn odd_op(&mut self, prefix: &'static str) -> Op {
         let mut put = self.put(prefix);
-        match self.random.random_range(0..8) {
+        match self.random.random_range(0..9) {
+            8 if self.rules >= Rules::Format7 => {
+                let first = Request::RequestPut(pb::PutRequest {
+                    lease: OF_THE_GRANT,
+                    ..put
+                });
+                let txn = txn([first, Request::RequestPut(self.put("d/more/"))], []);
+                return Op::LeasedTxn(Box::new(LeasedTxn {
+                    ttl: 3,
+                    txn,
+                    id: self.random.random_range(0..8),
+                    attempt: self.random.random_range(0..8),
+                    witnesses: vec![self.put(prefix).key],
+                }));
+            }
             0 => put.prev_kv = true,
             1 => (put.ignore_value, put.value) = (true, "".into()),
             2 => (put.ignore_lease, put.lease) = (true, 0),

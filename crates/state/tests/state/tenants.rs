@@ -397,3 +397,20 @@ fn a_key_that_changes_its_lease_still_counts_against_its_users_reserve() {
     });
     assert_eq!(outcomes, [(true, true), (false, false)]);
 }
+
+#[test]
+fn limits_on_the_same_keys_keep_their_own_maximum_and_outlive_each_other() {
+    let (mut store, _) = secured();
+    let [bob, cy] = ["bob", "cy"].map(|name| add_user(&mut store, name, Some(("m", "n"))));
+    let limits = [on_user("bob", Bytes, 200), on_user("cy", Bytes, 100)];
+    store.apply(set(&limits[1..])).unwrap();
+    store.apply_as(&cy, write("m1", 0, 0)).unwrap();
+    store.apply(set(&limits[..1])).unwrap();
+    let refusal = store.apply_as(&cy, write("m2", 0, 0)).unwrap_err();
+    assert_eq!(refusal, limits[1].exceeded());
+    store.apply_as(&bob, write("m2", 0, 0)).unwrap();
+    assert_eq!(used(&store.state), [132, 132]);
+    assert_eq!(used(&reload(&store.state)), [132, 132]);
+    store.apply(remove(&limits[..1])).unwrap();
+    assert_eq!(used(&store.state), [132]);
+}

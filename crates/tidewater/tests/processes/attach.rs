@@ -126,6 +126,7 @@ fn joining(key: &'static str) -> Option<Join> {
     Some(Join {
         ttl: LONG_TTL.as_secs() as i64,
         txn: Some(txn),
+        ..Join::default()
     })
 }
 

@@ -9,7 +9,7 @@ use std::sync::{
 };
 
 use tidewater_consensus::Bounds;
-use tidewater_state::{Capacity, Op, Proposal, Reply, Rules, Terms};
+use tidewater_state::{Capacity, NO_LEASED_TXNS, Op, Proposal, Reply, Rules, Terms};
 use tidewater_storage::StorageError;
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
@@ -59,15 +59,15 @@ pub struct WriteAdmission {
 #[derive(Default)]
 #[must_use]
 pub struct RefusedCommands {
-    positions: Vec<usize>,
+    positions: Vec<(usize, Status)>,
     room_of_the_rest: Vec<KeptRoom>,
 }
 
 impl RefusedCommands {
-    /// Inserts "no space" for each, so that `replies` match the commands as the caller gave them.
+    /// Inserts the refusal of each, so that `replies` match the commands as the caller gave them.
     pub fn add_replies(self, replies: &mut Vec<Result<Reply, Status>>) {
-        for at in self.positions {
-            replies.insert(at, Err(errors::NO_SPACE));
+        for (at, refusal) in self.positions {
+            replies.insert(at, Err(refusal));
         }
     }
 }
@@ -93,7 +93,7 @@ impl WriteAdmission {
         }
     }
 
-    /// Takes out the commands that a full disk forbids, and fills in the quota and the rules.
+    /// Takes out the commands that a full disk or the format forbids, and fills in the quota and the rules.
     /// Deletes, compactions and renewals always stay: they are the way out of a full disk.
     pub fn admit(&self, proposal: &mut Proposal) -> RefusedCommands {
         let (store, mut refused, mut places) = (&*self.store, RefusedCommands::default(), 0..);
@@ -114,12 +114,16 @@ impl WriteAdmission {
             refused.room_of_the_rest.extend(room);
             fits
         };
-        proposal.commands.retain(|command| {
-            let at = places.next().filter(|_| !fits(&command.op));
-            refused.positions.extend(at);
-            at.is_none()
-        });
         let terms = self.terms_for(takes_sessions);
+        proposal.commands.retain(|command| {
+            let refusal = match &command.op {
+                Op::LeasedTxn(_) if terms.rules < Rules::Format7 => Some(NO_LEASED_TXNS),
+                op => (!fits(op)).then_some(errors::NO_SPACE),
+            };
+            let is_kept = refusal.is_none();
+            refused.positions.extend(places.next().zip(refusal));
+            is_kept
+        });
         (proposal.quota_bytes, proposal.reserve_bytes) = (terms.quota_bytes, terms.reserve_bytes);
         proposal.rules = terms.rules;
         proposal.lengthens &= terms.rules >= Rules::Format7;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_flow::freshness::Fresh;
-use tidewater_state::{Caller, Op, Place, Reply};
+use tidewater_state::{Caller, Op, Place, Reply, fill_in_grant};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status,
     pb::{self, request_op::Request},
@@ -26,6 +26,8 @@ pub(crate) struct AuditedWrite {
     event: Event,
     /// `None` once it has been recorded.
     request: Option<Request>,
+    /// The request names a lease that only its reply tells.
+    is_leased: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -48,11 +50,10 @@ impl AuditedWrite {
             Op::DeleteRange(delete) if Change::Delete(delete).touches(prefixes) => {
                 Request::RequestDeleteRange(delete.clone())
             }
-            Op::Txn(txn) if may_touch(txn, prefixes) => Request::RequestTxn(txn.clone()),
             Op::Push(push) => {
                 Request::RequestTxn(Some(push.txn()).filter(|txn| may_touch(txn, prefixes))?)
             }
-            _ => return None,
+            _ => Request::RequestTxn(op.txn().filter(|txn| may_touch(txn, prefixes))?.clone()),
         };
         Some(Box::new(Self {
             audit: Arc::clone(audit),
@@ -63,6 +64,7 @@ impl AuditedWrite {
                 call: call.method.name(),
             },
             request: Some(request),
+            is_leased: matches!(op, Op::LeasedTxn(_)),
         }))
     }
 
@@ -92,9 +94,14 @@ impl AuditedWrite {
     }
 
     fn record(&mut self, outcome: Outcome, reply: Option<&Reply>) {
-        let Some(request) = self.request.take() else {
+        let Some(mut request) = self.request.take() else {
             return;
         };
+        if let Request::RequestTxn(txn) = &mut request
+            && let Some(grant) = reply.filter(|_| self.is_leased).and_then(Reply::granted)
+        {
+            fill_in_grant(txn, LeaseId(grant.lease), Revision(grant.revision));
+        }
         let (prefixes, revision) = (
             &self.audit.config.write_prefixes,
             reply.map(|it| it.revision),

@@ -187,7 +187,7 @@ impl Rounds {
             .into_iter()
             .map(|write| (write.command, write.late))
             .unzip();
-        let grants = (commands.iter()).any(|command| command.op.is_grant());
+        let grants = (commands.iter()).any(|command| command.op.asked_ttl().is_some());
         let proposal = Proposal {
             slack: window.slack,
             commands,

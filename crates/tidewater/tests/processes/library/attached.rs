@@ -17,7 +17,7 @@ use super::{
     joining::{client_behind, join, plan, shows, topic},
     queue_reaches,
 };
-use crate::support::*;
+use crate::{calls::Caller, support::*};
 
 #[tokio::test]
 async fn with_attach_one_round_trip_makes_an_instance_ready_and_one_stream_does_the_rest() {
@@ -52,7 +52,7 @@ async fn a_join_whose_answer_is_lost_leaves_no_candidate_ahead_of_its_repeat() {
     let (joined, ()) = tokio::join!(join(&client, plan("a")), async {
         queue_reaches(&direct, "e", 1).await;
         gate.open(Some(errors::LEADER_CHANGED));
-        gate.called_again(Method::LeaseGrant, 0).await;
+        gate.called_again(Method::Attach, 1).await;
         gate.open_for_good();
     });
     let grant = soon(joined.campaign("e")).await.unwrap();
@@ -63,10 +63,13 @@ async fn a_join_whose_answer_is_lost_leaves_no_candidate_ahead_of_its_repeat() {
     );
     let leases = Vec::from_iter(all.unwrap().entries.iter().map(|entry| entry.lease));
     assert_eq!(leases, [lease.0; 4]);
+    let granted = Caller::at(&cluster, 0).await;
+    let granted = granted.ok(Method::LeaseLeases, serde_json::json!({})).await;
+    assert_eq!(granted["leases"].as_array().unwrap().len(), 1);
 }
 
 #[tokio::test]
-async fn a_join_that_lands_late_takes_no_leadership_and_its_keys_return() {
+async fn a_join_that_lands_after_its_repeat_does_nothing_even_once_the_instance_has_left() {
     let cluster = TestCluster::start(1).await;
     let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
     gate.open_for_good();
@@ -74,6 +77,29 @@ async fn a_join_that_lands_late_takes_no_leadership_and_its_keys_return() {
     let client = client_behind(&gate);
     let (joined, ()) = tokio::join!(join(&client, plan("a")), async {
         eventually(async || gate.has_late_calls()).await;
+        gate.mend(Method::Attach);
+    });
+    let lease = joined.session().unwrap().id();
+    drop(joined);
+    let revocation = serde_json::json!({"ID": lease.0.to_string()});
+    let caller = Caller::at(&cluster, 0).await;
+    // The client may have revoked it already.
+    drop(caller.call(Method::LeaseRevoke, revocation).await);
+    let rejections = gate.rejections_of_late_calls().await;
+    assert!(rejections[0].message.contains("or a later one"));
+    assert_eq!(direct.list(prefix("")).await.unwrap().entries, []);
+}
+
+#[tokio::test]
+async fn a_join_that_lands_after_a_start_without_attach_takes_no_leadership_and_its_keys_return() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::with_attach(&cluster).await, cluster.client());
+    gate.open_for_good();
+    gate.spoil(Method::Attach, Fault::Late(errors::LEADER_CHANGED));
+    let client = client_behind(&gate);
+    let (joined, ()) = tokio::join!(join(&client, plan("a")), async {
+        // That is when it gives up on the call.
+        gate.called_again(Method::LeaseGrant, 0).await;
         gate.mend(Method::Attach);
     });
     let grant = soon(joined.campaign("e")).await.unwrap();

@@ -189,6 +189,17 @@ impl Gate {
         assert!(self.land(|_| true).await > 0);
     }
 
+    /// Has the node try the calls that were [`Fault::Late`], and returns why it rejects each.
+    pub async fn rejections_of_late_calls(&self) -> Vec<Status> {
+        let late = std::mem::take(&mut *self.shared.late.lock().unwrap());
+        let mut rejections = Vec::new();
+        for (node, method, message) in late {
+            let replies = node.request(method, message, &Metadata::default());
+            rejections.push(replies.unwrap().next_raw().await.unwrap_err());
+        }
+        rejections
+    }
+
     /// Returns how many there were, and forgets those of other methods.
     pub async fn land_late_calls_of(&self, method: Method) -> usize {
         self.land(|late| late == method).await
