@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewater_consensus::{ApplyTime, Message, Profile};
+use tidewater_consensus::{ApplyTime, EdgeMonitor, EdgeSigns, Message, Profile};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
@@ -171,6 +171,39 @@ fn a_node_that_falls_silent_holds_it_for_a_second_whether_or_not_it_had_clients(
         let lost = lost_in(&mut cluster, 5 * SECOND, |_| {});
         assert!(lost.abs_diff(SECOND) < 200 * MS, "{lost:?}");
     }
+}
+
+#[test]
+fn an_edge_that_changes_its_source_holds_it_no_more_than_one_that_stays() {
+    let mut cluster = settled();
+    let profile = Profile {
+        member: 99,
+        ..Profile::default()
+    };
+    let mut edge = EdgeMonitor::new(profile, 100 * MS, SECOND, cluster.now);
+    let mut former = None;
+    for source in [2, 3, 4, 2] {
+        let lost = lost_in(&mut cluster, 3 * SECOND, |cluster| {
+            let signs = EdgeSigns {
+                source: Some(NodeId(source)),
+                staleness: Some(Duration::ZERO),
+                ..EdgeSigns::default()
+            };
+            edge.observe(cluster.now, signs);
+            edge.report_front_end(Duration::ZERO, true);
+            if let Some(left) = former.replace(source).filter(|it| *it != source) {
+                cluster
+                    .core(left)
+                    .hear_edge(edge.farewell(), Default::default());
+            }
+            cluster
+                .core(source)
+                .hear_edge(edge.report(), Default::default());
+        });
+        assert!(lost < 100 * MS, "{lost:?}");
+    }
+    let lost = lost_in(&mut cluster, 5 * SECOND, |_| {});
+    assert!(lost.abs_diff(SECOND) < 200 * MS, "its death: {lost:?}");
 }
 
 #[test]

@@ -213,7 +213,7 @@ impl Loads {
                 }
                 sum.misses_idle_node |= match now < *at + self.silence {
                     true => load.misses_idle_node,
-                    false => !load.has_clients,
+                    false => !load.has_clients && !load.is_farewell(),
                 };
                 census.add(&load.census, is_missed);
             }
@@ -286,6 +286,11 @@ impl Loads {
 }
 
 impl Load {
+    /// A node that takes another source sends the former one an empty report, and then no more.
+    fn is_farewell(&self) -> bool {
+        self.census.nodes() == 0 && self.headway.is_none()
+    }
+
     fn precedes(&self, moved: Option<&Move>) -> bool {
         moved.is_some_and(|moved| moved.is_after(self.boot, self.sent_ms))
     }
