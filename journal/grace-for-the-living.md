@@ -32,4 +32,4 @@ Leadership lag with 600 instances, one run each on four busy cores. None lost a 
 | The leader is silent | 2.2 s | 0.52 s | 1.91 s | 1 s |
 | Two followers are silent | 3.2 s | 0.18 s | 3.14 s | 1.5 s |
 
-The drill's stock client misses the last two. It spends about 1.5 s at each silent node, and its ready p99 with two silent was 3.1 s too. So its winners probably learn late that they lead. It asks a silent node nothing until its next renewal, and then waits 0.5 s and its patience. With 100 instances, a `--patience` of 0.3 s in place of 1 cut the lag from 2.2 s to 1.2 with a silent leader, and from 3.2 s to 2.3 with two silent, in one run each.
+The drill's stock client misses the last two. It spends about 1.5 s at each silent node, and its ready p99 with two silent was 3.1 s too. So its winners probably learn late that they lead. It asks a silent node nothing until its next renewal, and then waits 0.5 s and its patience. With 100 instances, a `--patience` of 0.3 s in place of 1 cut the lag from 2.2 s to 1.2 with a silent leader, and from 3.2 s to 2.3 with two silent, in one run each. [It now moves as the libraries do](the-drill-moves-by-the-budget.md).

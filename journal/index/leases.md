@@ -13,6 +13,7 @@ Written by `scripts/index-journal.py`.
 | [One idle lease](../idle-lease.md) | An idle leader logs the lease clock once a second, not every 50 ms | current |
 | [A lock's job](../jobs.md) | A lock covers every process that its command starts | current |
 | [One record of which call owns a lock's key (core-1, check-2, K24, core-11)](../key-owners.md) | The state records which call put each lock key | current |
+| [Which lags hold the lease clock](../lags-that-hold-the-clock.md) | A lag holds the clock only from a quarter of the shortest TTL, and a change of source holds it not at all | current |
 | [Leases that seemed to expire past the bound had the most slack](../late-expiries-were-slack.md) | Six leases that seemed late had asked for the most slack | current |
 | [The lease clock under load](../lease-clock-under-load.md) | The lease clock slows while nodes lag, so that load alone ends no session | current |
 | [Leases that lengthen under strain](../lengthened-leases.md) | With every link weak, Tidewater's clients keep their sessions, and etcd's loses 2 to 6 in a hundred | current |
