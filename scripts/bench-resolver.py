@@ -1,24 +1,27 @@
 #!/usr/bin/env python3
 """Measures a resolver that follows 40,000 instances: queries, memory, start time and lag.
 
-Usage: bench-resolver.py TIDEWATER RESOLVER_CORES [blip [DRILL_FLAG...]]
+Usage: bench-resolver.py TIDEWATER RESOLVER_CORES [consul | blip [DRILL_FLAG...]]
 
 For example, `target/release/tidewater 2,3`. It needs dnsperf, and also measures CoreDNS's etcd
 plugin if `coredns` is on the PATH. With `blip` it measures only the lag and memory, during the
-drill's blip. The store and the load run on the cores that this script is given.
+drill's blip. With `consul` it times reads of Consul's API, and the waking of blocked queries. The
+store and the load run on the cores that this script is given.
 """
 
 import base64
 import json
+import resource
 import shutil
 import socket
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -48,13 +51,14 @@ def addresses_of(service: int) -> list[str]:
     return [f"127.{1 + service // 250}.{service % 250}.{1 + n}" for n in range(INSTANCES)]
 
 
-def register(store: str, service: int, port: int) -> None:
-    """Writes the listings and records of all of a service's instances in one transaction."""
+def register(store: str, service: int, port: int, name: str = "") -> None:
+    """Writes the listings and records of 50 instances in one transaction."""
+    name = f"{name}/{service}-" if name else f"s{service}/"
     values = {}
     for instance, address in enumerate(addresses_of(service)):
         record = {"address": address, "port": port, "site": "east", "tags": ["v2", "blue"]}
-        values[f"/services/s{service}/host-{instance}"] = f"{address}:{port}"
-        values[f"/instances/s{service}/host-{instance}"] = json.dumps(record)
+        values[f"/services/{name}host-{instance}"] = f"{address}:{port}"
+        values[f"/instances/{name}host-{instance}"] = json.dumps(record)
     put_all(store, values)
 
 
@@ -70,8 +74,8 @@ def running(command: list[str]) -> Iterator[tuple[int, Any]]:
 
 
 def cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().split()
-    return (int(fields[13]) + int(fields[14])) / 100
+    threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
 
 
 def measure_queries(pid: int, dns: str, kind: str, rounds: int) -> None:
@@ -154,6 +158,75 @@ def measure_in_blip(binary: str, cores: str, flags: list[str]) -> None:
         print(*(line for line in drill.stdout if "ready p99  " in line), end="")
 
 
+def consul_get(connection: HTTPConnection, path: str) -> tuple[int, bytes]:
+    connection.request("GET", f"/v1/{path}")
+    return consul_answer(connection)
+
+
+def consul_answer(connection: HTTPConnection) -> tuple[int, bytes]:
+    response = connection.getresponse()
+    body = response.read()
+    assert response.status == 200, body
+    return int(response.headers["X-Consul-Index"]), body
+
+
+def measure_consul_read(pid: int, address: str, path: str) -> None:
+    connection, times = HTTPConnection(address), []
+    before = cpu_seconds(pid)
+    for _ in range(50):
+        began = time.monotonic()
+        _, body = consul_get(connection, path)
+        times.append(time.monotonic() - began)
+    cpu_ms = (cpu_seconds(pid) - before) / len(times) * 1000
+    median_ms = statistics.median(times) * 1000
+    print(f"{path}: {len(body)} bytes, p50 {median_ms:.2f} ms, CPU {cpu_ms:.2f} ms")
+
+
+def measure_consul_wake(pid: int, store: str, address: str, name: str, waiters: int) -> None:
+    """Times from a write until one thread has read every answer. Other changes must wake no query."""
+    with ExitStack() as stack:
+        path, connections = f"health/service/{name}", []
+        index, _ = consul_get(HTTPConnection(address), f"{path}?consistent")
+        for _ in range(waiters):
+            connections.append(HTTPConnection(address))
+            stack.callback(connections[-1].close)
+            connections[-1].request("GET", f"/v1/{path}?index={index}")
+        time.sleep(1)
+        before = cpu_seconds(pid)
+        for port in range(1, 11):
+            put_all(store, {"/services/other/1": f"127.0.0.1:{port}"})
+            time.sleep(0.1)
+        idle_ms = (cpu_seconds(pid) - before) * 100
+        before, began = cpu_seconds(pid), time.monotonic()
+        put_all(store, {f"/services/{name}/new": f"new-{index}.example:80"})
+        for connection in connections:
+            assert f"new-{index}".encode() in consul_answer(connection)[1]
+        all_ms, cpu_ms = (time.monotonic() - began) * 1000, (cpu_seconds(pid) - before) * 1000
+        print(f"{waiters} blocked on {name}: all woken in {all_ms:.0f} ms, CPU {cpu_ms:.0f} ms")
+        print(f"  a change to another service: CPU {idle_ms:.1f} ms")
+
+
+def measure_consul(binary: str, cores: str, services: int) -> None:
+    """Every fortieth group of instances joins the service `large`."""
+    print(f"{services * INSTANCES} instances")
+    dev = [binary, "dev", "--nodes=1", "--port=0"]
+    with tempfile.TemporaryDirectory() as folder, running(dev) as (_, cluster):
+        store = cluster["endpoints"][0]
+        for service in range(services):
+            register(store, service, 8080, "large" if service % 40 == 1 else "")
+        put_all(store, {"app/key": "value"})
+        flags = ["--consul-http=127.0.0.1:0", "--consul-kv=app/"]
+        with running([*resolver_command(binary, cores, store, folder), *flags]) as (pid, listeners):
+            address = listeners["consul_http"]
+            call(listeners["http"], "/v1/services/s0?wait=60s")
+            paths = ["kv/app/key", "kv/app/key?consistent", "health/service/s0"]
+            for path in [*paths, "health/service/large", "catalog/services", "health/state/any"]:
+                measure_consul_read(pid, address, path)
+            for name, waiters in [("s0", 1), ("s0", 4000), ("large", 1000)]:
+                measure_consul_wake(pid, store, address, name, waiters)
+            print_peak_memory(pid)
+
+
 def main(binary: str, cores: str) -> None:
     dev = [binary, "dev", "--nodes=1", "--port=0"]
     with tempfile.TemporaryDirectory() as folder, running(dev) as (_, cluster):
@@ -180,6 +253,11 @@ def main(binary: str, cores: str) -> None:
 if __name__ == "__main__":
     if sys.argv[3:4] == ["blip"]:
         measure_in_blip(sys.argv[1], sys.argv[2], sys.argv[4:])
+    elif sys.argv[3:] == ["consul"]:
+        _, descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
+        for size in [4, SERVICES]:
+            measure_consul(sys.argv[1], sys.argv[2], size)
     elif len(sys.argv) == 3:
         main(sys.argv[1], sys.argv[2])
     else:

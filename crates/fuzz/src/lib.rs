@@ -49,6 +49,7 @@ pub const TARGETS: &[Target] = &[
     files::BACKUP,
     backup_segment::BACKUP_SEGMENT,
     files::ETCD_SNAPSHOT,
+    resolver::CONSUL_REQUEST,
     resolver::DNS_QUERY,
     resolver::REQUEST,
     resolver::STATE_FILE,

@@ -25,6 +25,20 @@ pub const REQUEST: Target = Target {
     run: |input| decoders::answer_http(&String::from_utf8_lossy(input)),
 };
 
+pub const CONSUL_REQUEST: Target = Target {
+    name: "consul_request",
+    samples: || {
+        [
+            "/v1/health/service/%61pi?index=65536&wait=60000ms&passing=1&stale=&tag=v+2",
+            "/v1/catalog/services?dc=dc1&node-meta=site:east&cached",
+            "/v1/health/state/any",
+        ]
+        .map(Vec::from)
+        .into()
+    },
+    run: |input| decoders::answer_consul(&String::from_utf8_lossy(input)),
+};
+
 pub const STATE_FILE: Target = Target {
     name: "resolver_state",
     samples: || vec![decoders::state_sample()],

@@ -14,10 +14,12 @@ use tidewater_client::{Revision, discovery::Record};
 
 use crate::{
     Owner, Scope,
+    consul::Consul,
     directory::{Directory, Snapshot},
     dns::{Transport, Zone},
     http,
-    list::{BadRecords, Instance, List, Lists},
+    keys::Keys,
+    list::{BadRecords, Changes, Instance, List, Lists},
     state_file,
     xds::{DiscoveryRequest, ResourceType, Subscriptions},
 };
@@ -70,6 +72,15 @@ pub fn answer_http(target: &str) -> bool {
         Ok(request) => http::respond(&directory_with("api", ADDRESSES, now), &request, now),
         Err(refusal) => refusal,
     };
+    serde_json::from_slice::<serde_json::Value>(&reply.body).expect("the answer is JSON");
+    reply.status.is_success()
+}
+
+/// Answers a path of Consul's API without waiting, and checks that the answer is JSON.
+pub fn answer_consul(target: &str) -> bool {
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let directory = directory_with("api", ADDRESSES, Instant::now());
+    let reply = Consul::new(Arc::new(directory), "dc1").answer_at_once(path, query);
     serde_json::from_slice::<serde_json::Value>(&reply.body).expect("the answer is JSON");
     reply.status.is_success()
 }
@@ -157,9 +168,11 @@ pub(crate) fn directory_with(
     let snapshot = Snapshot {
         lists: Lists::unit(
             service.into(),
-            Arc::new(List::new(instances.collect(), None)),
+            Arc::new(List::new(instances.collect(), None).changed_at(Revision(1000))),
         ),
         bad_records: BadRecords::new(),
+        keys: Keys::new(),
+        changes: Changes::listed_at(Revision(1000)),
         revision: Revision(1000),
         taken: now,
         age_when_taken: Duration::ZERO,

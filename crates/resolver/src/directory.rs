@@ -17,7 +17,8 @@ use tidewater_client::Revision;
 use tokio::sync::watch;
 
 use crate::{
-    list::{BadRecords, List, Lists},
+    keys::Keys,
+    list::{BadRecords, Changes, List, Lists},
     scope::{Kind, Scope},
 };
 
@@ -27,9 +28,12 @@ const STALE_AFTER: Duration = Duration::from_secs(10);
 pub struct Directory {
     sections: Vec<(Scope, ArcSwap<Section>)>,
     /// For each [`Kind`], where its names are in `sections`.
-    routes: [Routes; 2],
+    routes: [Routes; 3],
     max_age: Duration,
     changes: watch::Sender<()>,
+    publications: watch::Sender<()>,
+    /// For each section, the time after which some query wants it confirmed.
+    demands: Vec<watch::Sender<Instant>>,
     names_version: AtomicU64,
 }
 
@@ -46,6 +50,8 @@ pub type Section = Result<Snapshot, Unanswerable>;
 #[derive(Clone)]
 pub struct Snapshot {
     pub lists: Lists,
+    pub keys: Keys,
+    pub changes: Changes,
     pub bad_records: BadRecords,
     /// The lists are those of this revision.
     pub revision: Revision,
@@ -71,6 +77,13 @@ pub struct Freshness {
     pub revision: Revision,
 }
 
+/// A section that can be answered from.
+pub struct Part {
+    pub index: usize,
+    pub snapshot: Snapshot,
+    pub freshness: Freshness,
+}
+
 pub struct Found {
     pub list: Arc<List>,
     pub freshness: Freshness,
@@ -79,13 +92,20 @@ pub struct Found {
 impl Directory {
     /// A directory with nothing loaded. Fails if two scopes claim one name.
     pub fn new(scopes: &[Scope], max_age: Duration) -> anyhow::Result<Self> {
-        let (mut sections, mut routes) = (Vec::new(), <[Routes; 2]>::default());
+        let (mut sections, mut routes) = (Vec::new(), <[Routes; 3]>::default());
         for (position, scope) in scopes.iter().enumerate() {
             if scopes[..position].contains(scope) {
                 continue;
             }
             let routes = &mut routes[scope.kind() as usize];
             match scope.only_name() {
+                Some(name) if scope.kind() == Kind::Keys => {
+                    let overlaps = |it: &&String| it.starts_with(name) || name.starts_with(*it);
+                    if let Some(other) = routes.by_name.keys().find(overlaps) {
+                        anyhow::bail!("the --consul-kv prefixes {other:?} and {name:?} overlap");
+                    }
+                    routes.by_name.insert(name.into(), sections.len());
+                }
                 Some(name) => anyhow::ensure!(
                     routes.by_name.insert(name.into(), sections.len()).is_none(),
                     "two elections would both be called {name:?}"
@@ -100,7 +120,10 @@ impl Directory {
                 ArcSwap::from_pointee(Err(Unanswerable::NotLoaded)),
             ));
         }
+        let demand = |_| watch::Sender::new(Instant::now());
         Ok(Self {
+            demands: sections.iter().map(demand).collect(),
+            publications: watch::Sender::new(()),
             sections,
             routes,
             max_age,
@@ -120,9 +143,12 @@ impl Directory {
     pub fn publish(&self, index: usize, section: Section) {
         let section = Arc::new(section);
         let previous = self.sections[index].1.swap(Arc::clone(&section));
+        self.publications.send_replace(());
         let is_same = match (&*previous, &*section) {
             (Ok(old), Ok(new)) => {
                 old.lists.ptr_eq(&new.lists)
+                    && old.keys.ptr_eq(&new.keys)
+                    && old.changes == new.changes
                     && old.saved.is_none()
                     && self.freshness(old, new.taken).is_ok()
             }
@@ -149,13 +175,61 @@ impl Directory {
         self.changes.subscribe()
     }
 
-    /// The list from the scope that has exactly this name, or else from the one that has any.
-    pub fn find(&self, kind: Kind, name: &str, now: Instant) -> Result<Found, Unanswerable> {
+    /// As [`Self::subscribe`], but it also signals a new age or revision.
+    pub fn subscribe_to_confirmations(&self) -> watch::Receiver<()> {
+        self.publications.subscribe()
+    }
+
+    /// Has the section's follower confirm, without delay, that it has every change before `time`.
+    pub fn demand_confirmation(&self, index: usize, time: Instant) {
+        self.demands[index].send_if_modified(|latest| {
+            let is_later = time > *latest;
+            *latest = time.max(*latest);
+            is_later
+        });
+    }
+
+    pub fn demands(&self, index: usize) -> watch::Receiver<Instant> {
+        self.demands[index].subscribe()
+    }
+
+    /// The scope that has exactly this name, or else the one that has any.
+    pub fn index_of(&self, kind: Kind, name: &str) -> Result<usize, Unanswerable> {
         let routes = &self.routes[kind as usize];
         let index = routes.by_name.get(name).copied().or(routes.open_ended);
-        let section = self.sections[index.ok_or(Unanswerable::NotFollowed)?]
-            .1
-            .load();
+        index.ok_or(Unanswerable::NotFollowed)
+    }
+
+    /// Each scope of keys, as its index and its prefix in Consul's form.
+    pub fn key_prefixes(&self) -> impl Iterator<Item = (usize, &str)> {
+        let named = self.routes[Kind::Keys as usize].by_name.iter();
+        named.map(|(prefix, &index)| (index, prefix.as_str()))
+    }
+
+    pub fn part(&self, index: usize, now: Instant) -> Result<Part, Unanswerable> {
+        let snapshot = Section::clone(&self.sections[index].1.load())?;
+        Ok(Part {
+            index,
+            freshness: self.freshness(&snapshot, now)?,
+            snapshot,
+        })
+    }
+
+    /// Every scope of services that the user may read. It is an error if there is none.
+    pub fn all_services(&self, now: Instant) -> Result<Vec<Part>, Unanswerable> {
+        let parts: Vec<_> = (0..self.sections.len())
+            .filter(|&index| self.sections[index].0.kind() == Kind::Service)
+            .map(|index| self.part(index, now))
+            .filter(|part| !matches!(part, Err(Unanswerable::Denied)))
+            .collect::<Result<_, _>>()?;
+        match parts.is_empty() {
+            true => Err(Unanswerable::Denied),
+            false => Ok(parts),
+        }
+    }
+
+    pub fn find(&self, kind: Kind, name: &str, now: Instant) -> Result<Found, Unanswerable> {
+        let section = self.sections[self.index_of(kind, name)?].1.load();
         let snapshot = Result::as_ref(&section).map_err(|reason| *reason)?;
         Ok(Found {
             freshness: self.freshness(snapshot, now)?,
@@ -202,6 +276,11 @@ impl Directory {
 }
 
 impl Snapshot {
+    /// Whether it has every change that was committed before `time`.
+    pub fn is_confirmed_at(&self, time: Instant) -> bool {
+        self.saved.is_none() && self.taken >= time + self.age_when_taken
+    }
+
     pub fn age(&self, now: Instant) -> Duration {
         let age = self.age_when_taken + now.saturating_duration_since(self.taken);
         // A clock that was behind at boot may have been set since.
@@ -259,23 +338,12 @@ pub struct Selection {
 impl Selection {
     /// Every service that the user may read. It is an error if there can be none.
     pub fn all(directory: &Directory, now: Instant) -> Result<Self, Unanswerable> {
-        let mut selection: Option<Self> = None;
-        for (_, section) in directory
-            .sections()
-            .filter(|(scope, _)| scope.kind() == Kind::Service)
-        {
-            let snapshot = match &*section {
-                Ok(snapshot) => snapshot,
-                Err(Unanswerable::Denied) => continue,
-                Err(reason) => return Err(*reason),
-            };
-            let selection = selection.get_or_insert_default();
-            selection.freshness = selection
-                .freshness
-                .or_older(directory.freshness(snapshot, now)?);
-            selection.lists.extend(snapshot.lists.clone());
+        let mut selection = Self::default();
+        for part in directory.all_services(now)? {
+            selection.freshness = selection.freshness.or_older(part.freshness);
+            selection.lists.extend(part.snapshot.lists);
         }
-        selection.ok_or(Unanswerable::Denied)
+        Ok(selection)
     }
 
     pub fn named(

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout_at};
 use crate::{
     directory::{Directory, Snapshot, Unanswerable},
     history::{Backlog, range_of},
+    keys::KeyCopy,
     leaders,
     list::{BadRecords, Entries, Lists},
     scope::{Kind, Scope},
@@ -47,6 +48,7 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
         backlog: Backlog::default(),
         services: ServiceLists::new(&lists, revision, hold, now),
         candidates: Entries::new(),
+        keys: KeyCopy::default(),
         lists,
         bad_records: BadRecords::new(),
         confirmed: now,
@@ -70,7 +72,7 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
             follower.has_logged_failure = true;
             tracing::warn!(
                 ?prefix,
-                "the store denies the login or the permission; showing nothing of this prefix; let the user read it, or choose names with --service and --election"
+                "the store denies the login or the permission; showing nothing of this prefix; let the user read it, or choose names with --service, --election and --consul-kv"
             );
         }
         allowed = permitted;
@@ -86,6 +88,7 @@ struct Follower<'a> {
     services: ServiceLists,
     /// The keys of a scope of elections.
     candidates: Entries,
+    keys: KeyCopy,
     lists: Lists,
     bad_records: BadRecords,
     /// Every change before this has been published.
@@ -127,8 +130,24 @@ impl Follower<'_> {
                 }
             }
             self.level(&mut mirror);
-            self.publish(reached, mirror.age());
-            first = mirror.step(|| self.copies(prefixes)).await?;
+            self.publish(reached, &mirror);
+            first = self.next_update(&mut mirror, prefixes).await?;
+        }
+    }
+
+    /// Meanwhile begins the confirmations that queries demand. One serves every query before it, and
+    /// a batch lies between any two, so queries cannot load the store.
+    async fn next_update(&self, mirror: &mut Mirror, prefixes: &[String]) -> Result<Update> {
+        let mut demands = self.directory.demands(self.index);
+        loop {
+            if *demands.borrow_and_update() > self.confirmed {
+                mirror.confirm_now()?;
+            }
+            tokio::select! {
+                biased;
+                update = mirror.step(|| self.copies(prefixes)) => return update,
+                _ = demands.changed() => {}
+            }
         }
     }
 
@@ -136,6 +155,7 @@ impl Follower<'_> {
         let entries = match self.scope.kind() {
             Kind::Service => self.services.entries().iter(),
             Kind::Leader => self.candidates.iter(),
+            Kind::Keys => return vec![self.keys.entries.clone().into_iter().collect()],
         };
         let under = |prefix: &String| {
             let own = entries
@@ -180,6 +200,10 @@ impl Follower<'_> {
                 self.candidates = copies.remove(0);
                 self.update_leaders(ChangedKeys::Any);
             }
+            (Update::Apply(_, events), Kind::Keys) => self.keys.apply(&events),
+            (Update::Replace(mut copies), Kind::Keys) => {
+                self.keys = KeyCopy::listed(copies.remove(0), mirror.revision(0));
+            }
         }
     }
 
@@ -188,16 +212,21 @@ impl Follower<'_> {
         leaders::update(self.scope, &self.candidates, changed, lists, bad_records);
     }
 
-    fn publish(&mut self, revision: Revision, age: Duration) {
-        let now = Instant::now();
+    fn publish(&mut self, revision: Revision, mirror: &Mirror) {
+        // In this order, so that a pause between the two makes the snapshot seem older.
+        let (now, age) = (Instant::now(), mirror.age());
         self.confirmed = now - age;
+        let mut changes = self.keys.changes;
         if self.scope.kind() == Kind::Service {
             self.services.settle(now, age);
             self.lists = self.services.lists().clone();
+            changes = self.services.changes();
             self.bad_records = self.services.bad_records.clone();
         }
         let snapshot = Snapshot {
             lists: self.lists.clone(),
+            keys: self.keys.entries.clone(),
+            changes,
             bad_records: self.bad_records.clone(),
             revision,
             taken: now,
@@ -209,6 +238,7 @@ impl Follower<'_> {
 
     fn show_denial(&mut self) {
         self.services.clear();
+        self.keys = KeyCopy::default();
         self.directory
             .publish(self.index, Err(Unanswerable::Denied));
     }

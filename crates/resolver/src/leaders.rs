@@ -90,6 +90,6 @@ fn election_of<'a>(scope: &'a Scope, key: &'a Bytes) -> Option<(&'a str, Bytes)>
                 key.slice(..=root.len() + slash),
             ))
         }
-        Scope::AllServices | Scope::Service(_) => None,
+        Scope::AllServices | Scope::Service(_) | Scope::Keys(_) => None,
     }
 }

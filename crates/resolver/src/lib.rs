@@ -1,18 +1,19 @@
-//! Answers DNS, HTTP and xDS queries about services and leaders, for programs that link no client.
+//! Answers DNS, HTTP, xDS and Consul queries about services and leaders, for programs that link no client.
 //!
-//! The resolver is an ordinary client of the store. No query reaches the store: each is answered
+//! The resolver is an ordinary client of the store. Every query is answered
 //! from an immutable snapshot, which a background task replaces when the store changes.
 //!
 //! ```text
-//! store -> follow -> services, leaders -> directory -> dns, http, xds
-//!                                            ^  |
-//!                                            |  v
-//!                                         state_file
+//! store -> follow -> services, leaders, keys -> directory -> dns, http, xds, consul
+//!                                                  ^  |
+//!                                                  |  v
+//!                                               state_file
 //! ```
 //!
-//! `succession`, `hold`, `leaders`, `dns::answer`, `http::api` and `xds::subscriptions` make the
-//! decisions. They take the time and randomness as arguments and do no I/O.
+//! `succession`, `hold`, `leaders`, `dns::answer`, `http::api`, `consul::index` and
+//! `xds::subscriptions` make the decisions. They take the time and randomness as arguments and do no I/O.
 
+mod consul;
 #[doc(hidden)]
 pub mod decoders;
 mod directory;
@@ -21,6 +22,7 @@ mod follow;
 pub mod history;
 mod hold;
 mod http;
+mod keys;
 mod leaders;
 mod list;
 mod listen;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
-    KeyValue,
+    KeyValue, Revision,
     discovery::{Record, State},
 };
 use xxhash_rust::xxh3::Xxh3Default;
@@ -27,6 +27,27 @@ pub type Lists = imbl::OrdMap<String, Arc<List>>;
 /// The keys that were skipped, each with the reason.
 pub type BadRecords = imbl::OrdMap<Bytes, String>;
 
+/// When a scope last changed. A revision here may be too late, as after a listing, but never too early.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Changes {
+    pub latest: Revision,
+    /// Stands in for the last change of every name and key that is absent.
+    pub removal: Revision,
+    /// The last listing. It may be of a restored store, where a key has gone back to an old revision.
+    pub listing: Revision,
+}
+
+impl Changes {
+    /// Those of a listing, which says nothing of what came before it.
+    pub fn listed_at(revision: Revision) -> Self {
+        Self {
+            latest: revision,
+            removal: revision,
+            listing: revision,
+        }
+    }
+}
+
 /// The instances of a service, or the leader of an election. A list never changes.
 #[derive(Default)]
 pub struct List {
@@ -34,6 +55,9 @@ pub struct List {
     pub instances: Vec<Instance>,
     /// When the held instances will be dropped, if there are any and the time is known.
     pub held_until: Option<Instant>,
+    /// No key of the service has changed after this revision.
+    pub changed: Revision,
+    held_count: usize,
     /// Filled in by DNS queries.
     pub dns_records: EncodedRecords,
     /// The encoded xDS assignment without a filter, which every stream shares.
@@ -52,6 +76,7 @@ pub struct Instance {
 impl List {
     pub fn new(instances: Vec<Instance>, held_until: Option<Instant>) -> Self {
         Self {
+            held_count: instances.iter().filter(|instance| instance.held).count(),
             instances,
             held_until,
             ..Self::default()
@@ -66,7 +91,15 @@ impl List {
     }
 
     pub fn is_held(&self) -> bool {
-        self.instances.iter().any(|instance| instance.held)
+        self.held_count > 0
+    }
+
+    pub fn held_count(&self) -> usize {
+        self.held_count
+    }
+
+    pub fn changed_at(self, changed: Revision) -> Self {
+        Self { changed, ..self }
     }
 
     pub fn held_for(&self, now: Instant) -> Option<Duration> {

@@ -16,12 +16,13 @@ use crate::{
 const DNS_CODES: [&str; 6] = [
     "NOERROR", "FORMERR", "SERVFAIL", "NXDOMAIN", "NOTIMP", "REFUSED",
 ];
-const HTTP_STATUSES: [&str; 5] = ["200", "400", "403", "404", "503"];
+const HTTP_STATUSES: [&str; 6] = ["200", "400", "403", "404", "501", "503"];
 
 /// A process runs one resolver.
 pub static COUNTERS: Counters = Counters {
     dns_answers: [const { Counter::new() }; _],
     http_answers: [const { Counter::new() }; _],
+    consul_answers: [const { Counter::new() }; _],
     xds_responses: Counter::new(),
     xds_rejections: Counter::new(),
     save_failures: Counter::new(),
@@ -30,6 +31,7 @@ pub static COUNTERS: Counters = Counters {
 pub struct Counters {
     dns_answers: [Counter; DNS_CODES.len()],
     http_answers: [Counter; HTTP_STATUSES.len()],
+    consul_answers: [Counter; HTTP_STATUSES.len()],
     pub xds_responses: Counter,
     pub xds_rejections: Counter,
     pub save_failures: Counter,
@@ -61,9 +63,17 @@ impl Counters {
     }
 
     pub fn count_http(&self, status: StatusCode) {
-        if let Some(index) = HTTP_STATUSES.iter().position(|it| *it == status.as_str()) {
-            self.http_answers[index].increment();
-        }
+        count_status(&self.http_answers, status);
+    }
+
+    pub fn count_consul(&self, status: StatusCode) {
+        count_status(&self.consul_answers, status);
+    }
+}
+
+fn count_status(counters: &[Counter], status: StatusCode) {
+    if let Some(index) = HTTP_STATUSES.iter().position(|it| *it == status.as_str()) {
+        counters[index].increment();
     }
 }
 
@@ -74,10 +84,22 @@ pub fn reply(directory: &Directory, now: Instant) -> Reply {
     for (code, counter) in DNS_CODES.iter().zip(&COUNTERS.dns_answers) {
         page.sample(&[("code", code)], counter.get());
     }
-    page.counter("http_answers_total", "Answers of the HTTP API, by status");
-    for (status, counter) in HTTP_STATUSES.iter().zip(&COUNTERS.http_answers) {
-        page.sample(&[("status", status)], counter.get());
-    }
+    let mut by_status = |name, help, counters: &[Counter]| {
+        page.counter(name, help);
+        for (status, counter) in HTTP_STATUSES.iter().zip(counters) {
+            page.sample(&[("status", status)], counter.get());
+        }
+    };
+    by_status(
+        "http_answers_total",
+        "Answers of the HTTP API, by status",
+        &COUNTERS.http_answers,
+    );
+    by_status(
+        "consul_answers_total",
+        "Answers of Consul's API, by status",
+        &COUNTERS.consul_answers,
+    );
     page.counter(
         "save_failures_total",
         "Failed attempts to save the state file",

@@ -19,6 +19,7 @@ use tokio::{
 
 use crate::{
     Domain, Owner, Scope, TlsFiles,
+    consul::Consul,
     directory::Directory,
     dns::{self, Zone},
     listen,
@@ -41,6 +42,7 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     pub scopes: Vec<Scope>,
     pub domain: Domain,
+    pub consul_datacenter: String,
     pub ttl: Duration,
     pub max_udp_bytes: u16,
     pub hold: Duration,
@@ -55,6 +57,7 @@ pub struct Addresses {
     pub dns_tls: Option<SocketAddr>,
     pub http: SocketAddr,
     pub xds: Option<SocketAddr>,
+    pub consul_http: Option<SocketAddr>,
 }
 
 /// A running resolver. Its listeners stay open until the process ends.
@@ -161,6 +164,13 @@ fn start_listeners(config: &Config, directory: &Arc<Directory>) -> anyhow::Resul
     addresses.http = web::serve(addresses.http, tls, Arc::clone(directory))?;
     if let Some(address) = addresses.xds {
         addresses.xds = Some(start_xds(address, tls, Arc::clone(directory))?);
+    }
+    if let Some(address) = addresses.consul_http {
+        // Every change wakes every blocking query, which DNS and HTTP must not wait for.
+        let runtime = start_runtime("resolver-consul")?;
+        let _entered = runtime.enter();
+        let consul = Consul::new(Arc::clone(directory), &config.consul_datacenter);
+        addresses.consul_http = Some(web::serve(address, tls, Arc::new(consul))?);
     }
     Ok(addresses)
 }

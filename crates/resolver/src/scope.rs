@@ -13,6 +13,8 @@ pub enum Scope {
     Election(String),
     /// Every election directly under this prefix, which ends in a slash.
     ElectionsUnder(String),
+    /// The keys under this prefix, which ends in a slash.
+    Keys(String),
 }
 
 /// What a consumer's name refers to.
@@ -20,6 +22,8 @@ pub enum Scope {
 pub enum Kind {
     Service,
     Leader,
+    /// A prefix of keys, as Consul names it: without a slash at its start.
+    Keys,
 }
 
 impl Scope {
@@ -39,10 +43,20 @@ impl Scope {
         }
     }
 
+    pub fn keys(prefix: &str) -> Result<Self, &'static str> {
+        if !prefix.ends_with('/') || prefix == "/" || prefix.starts_with("//") {
+            return Err(
+                "give a prefix that has a name and ends in '/', such as /config/ or traefik/",
+            );
+        }
+        Ok(Self::Keys(prefix.into()))
+    }
+
     pub(crate) fn kind(&self) -> Kind {
         match self {
             Self::AllServices | Self::Service(_) => Kind::Service,
             Self::Election(_) | Self::ElectionsUnder(_) => Kind::Leader,
+            Self::Keys(_) => Kind::Keys,
         }
     }
 
@@ -50,6 +64,7 @@ impl Scope {
     pub(crate) fn only_name(&self) -> Option<&str> {
         match self {
             Self::Service(name) | Self::Election(name) => name.rsplit('/').next(),
+            Self::Keys(prefix) => Some(prefix.trim_start_matches('/')),
             Self::AllServices | Self::ElectionsUnder(_) => None,
         }
     }
@@ -61,7 +76,7 @@ impl Scope {
             Self::AllServices => roots.map(String::from).into(),
             Self::Service(name) => roots.map(|root| format!("{root}{name}/")).into(),
             Self::Election(name) => vec![format!("{name}/")],
-            Self::ElectionsUnder(prefix) => vec![prefix.clone()],
+            Self::ElectionsUnder(prefix) | Self::Keys(prefix) => vec![prefix.clone()],
         }
     }
 }

@@ -20,7 +20,7 @@ pub use self::gaps::Listing;
 use crate::{
     history::Step,
     hold::{ServiceState, Sighting, Times},
-    list::{BadRecords, Entries, Lists, log_bad_records},
+    list::{BadRecords, Changes, Entries, Lists, log_bad_records},
 };
 
 /// Lists that have not been confirmed for this long have lost the store.
@@ -34,6 +34,7 @@ pub struct ServiceLists {
     /// The listings, records and drains at `revision`.
     entries: Entries,
     revision: Revision,
+    changes: Changes,
     /// Whose revision that is, once the store has been read.
     cluster: Option<u64>,
     /// Without records, the deletion of a listing may as well be a restart as a clean stop.
@@ -78,6 +79,13 @@ impl ServiceLists {
 
     pub fn lists(&self) -> &Lists {
         &self.lists
+    }
+
+    pub(crate) fn changes(&self) -> Changes {
+        Changes {
+            latest: self.revision,
+            ..self.changes
+        }
     }
 
     pub(crate) fn entries(&self) -> &Entries {
@@ -145,7 +153,7 @@ impl ServiceLists {
         due.extend(reviews.map(|(service, _)| service));
         for service in due {
             let state = self.states.entry(service.clone()).or_default();
-            let list = state.settle(self.hold, times);
+            let list = state.settle(self.hold, times).changed_at(self.revision);
             match list.held_until {
                 Some(_) => self.held.insert(service.clone()),
                 None => self.held.remove(&service),
@@ -159,6 +167,7 @@ impl ServiceLists {
                 continue;
             }
             self.lists.remove(&service);
+            self.changes.removal = self.revision;
             if !self.reviews.contains_key(&service) {
                 self.states.remove(&service);
             }
@@ -171,6 +180,7 @@ impl ServiceLists {
             occasion = Occasion::FirstListing;
         }
         self.entries = entries;
+        self.changes = Changes::listed_at(self.revision);
         self.bad_records.clear();
         let listing_of = |(service, id): (&str, &str)| {
             InstanceKeys::new(service.as_bytes(), id.as_bytes()).listing

@@ -22,8 +22,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     directory::{Directory, Snapshot},
-    list::{BadRecords, Instance, List},
-    scope::Scope,
+    keys::Keys,
+    list::{BadRecords, Changes, Instance, List},
+    scope::{Kind, Scope},
 };
 
 const MAGIC: &[u8] = b"tidewater resolver 1\n";
@@ -131,7 +132,9 @@ impl StateFile {
 }
 
 pub fn encode(owner: &Owner, directory: &Directory, now: Instant, unix_time: Duration) -> Vec<u8> {
-    let sections = directory.sections().filter_map(|(scope, section)| {
+    // Values may be secrets, which stay off the disk.
+    let sections = (directory.sections()).filter(|(scope, _)| scope.kind() != Kind::Keys);
+    let sections = sections.filter_map(|(scope, section)| {
         let snapshot = Result::as_ref(&section).ok()?;
         let lists = snapshot.lists.iter();
         Some(SavedSection {
@@ -186,12 +189,16 @@ pub fn restore(
         };
         let lists = section.lists.into_iter();
         let confirmed = Duration::from_millis(section.confirmed_ms);
+        let revision = Revision(section.revision);
+        let list = |instances| Arc::new(List::new(instances, None).changed_at(revision));
         let snapshot = Snapshot {
             lists: lists
-                .map(|(name, instances)| (name, Arc::new(List::new(instances, None))))
+                .map(|(name, instances)| (name, list(instances)))
                 .collect(),
             bad_records: BadRecords::new(),
-            revision: Revision(section.revision),
+            keys: Keys::new(),
+            changes: Changes::listed_at(revision),
+            revision,
             taken: now,
             // A clock is often behind after a power cut, so a file from the future is used too.
             age_when_taken: unix_time.saturating_sub(confirmed),
@@ -208,7 +215,6 @@ mod tests {
     use crate::{
         decoders::{directory_with, owner, unloaded_directory},
         directory::{Found, Unanswerable},
-        scope::Kind,
     };
 
     const SAVED_AT: u64 = crate::decoders::SAVED_AT.as_secs();

@@ -131,6 +131,14 @@ impl Mirror {
         self.watches.ask_for_progress();
     }
 
+    /// Begins the next confirmation at once, unless one is under way.
+    pub fn confirm_now(&mut self) -> Result<()> {
+        match self.errand {
+            Errand::Resting => self.continue_errand(None),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn confirmed(&self) -> Moment {
         self.confirmed
     }

@@ -32,14 +32,7 @@ pub fn respond(directory: &Directory, request: &Request, now: Instant) -> Reply 
         }
         Resource::Status => Ok(status(directory, now)),
     };
-    reply.unwrap_or_else(|reason| {
-        let status = if reason.is_refusal() {
-            StatusCode::FORBIDDEN
-        } else {
-            StatusCode::SERVICE_UNAVAILABLE
-        };
-        Reply::error(status, reason.message())
-    })
+    reply.unwrap_or_else(Reply::from)
 }
 
 /// Whether the answer would tell a waiting client nothing new.

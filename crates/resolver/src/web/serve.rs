@@ -18,7 +18,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::Reply;
 use crate::{
@@ -37,6 +37,9 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 const SMALL_BODY_BYTES: usize = 16 << 10;
 
 pub trait Handler: Send + Sync + 'static {
+    /// The flag that gives its address.
+    const FLAG: &str = "--http";
+
     fn get(&self, path: &str, query: &str) -> impl Future<Output = Reply> + Send;
 }
 
@@ -47,29 +50,17 @@ struct Server<H> {
     unsent_bytes: Arc<Semaphore>,
 }
 
-/// A body that counts towards [`MAX_UNSENT_BYTES`] until it is dropped.
-struct CountedBody {
-    bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for CountedBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 /// Starts serving on the current runtime, and returns the address that was bound.
-pub fn serve(
+pub fn serve<H: Handler>(
     address: SocketAddr,
     tls: Option<&TlsFiles>,
-    handler: Arc<impl Handler>,
+    handler: Arc<H>,
 ) -> anyhow::Result<SocketAddr> {
     let tls = tls
         .map(|files| files.follow(&["http/1.1", "http/1.0"]))
         .transpose()?;
-    let listener =
-        listen::bind(address).with_context(|| format!("cannot listen on {address} (--http)"))?;
+    let listener = listen::bind(address)
+        .with_context(|| format!("cannot listen on {address} ({})", H::FLAG))?;
     let address = listener.local_addr()?;
     let server = Arc::new(Server {
         handler,
@@ -89,6 +80,7 @@ impl<H: Handler> Server<H> {
             async move { Ok::<_, Infallible>(server.response_for(server.reply_to(&head).await)) }
         });
         http1::Builder::new()
+            .title_case_headers(true)
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_TIMEOUT)
             .max_buf_size(MAX_HEAD_BYTES)
@@ -112,14 +104,14 @@ impl<H: Handler> Server<H> {
     }
 
     fn response_for(&self, reply: Reply) -> Response<Full<Bytes>> {
-        let counted = match reply.body.len() {
-            ..=SMALL_BODY_BYTES => 0,
-            length => length.min(MAX_UNSENT_BYTES) as u32,
-        };
-        let Ok(permit) = Arc::clone(&self.unsent_bytes).try_acquire_many_owned(counted) else {
-            let message = "too many large answers are being sent; try again";
-            return self.response_for(Reply::error(StatusCode::SERVICE_UNAVAILABLE, message));
-        };
+        if reply.body.len() > SMALL_BODY_BYTES && reply.body.permit().get().is_none() {
+            let counted = reply.body.len().min(MAX_UNSENT_BYTES) as u32;
+            let Ok(permit) = Arc::clone(&self.unsent_bytes).try_acquire_many_owned(counted) else {
+                let message = "too many large answers are being sent; try again";
+                return self.response_for(Reply::error(StatusCode::SERVICE_UNAVAILABLE, message));
+            };
+            reply.body.permit().get_or_init(|| permit);
+        }
         let mut response = Response::builder()
             .status(reply.status)
             .header(header::ALLOW, "GET, HEAD")
@@ -127,17 +119,11 @@ impl<H: Handler> Server<H> {
             .header(header::CONTENT_SECURITY_POLICY, CONTENT_POLICY)
             .header(header::CONTENT_TYPE, reply.content_type)
             .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff");
-        if let Some(freshness) = reply.freshness {
-            response = response
-                .header("tidewater-age", freshness.age.as_secs())
-                .header("tidewater-stale", freshness.is_stale.to_string());
+        for (name, value) in reply.headers {
+            response = response.header(name, value);
         }
-        let body = Bytes::from_owner(CountedBody {
-            bytes: reply.body,
-            _permit: permit,
-        });
         response
-            .body(body.into())
+            .body(Bytes::from_owner(reply.body).into())
             .expect("no header has a client's text")
     }
 }

@@ -1,4 +1,4 @@
-//! `resolver`: DNS, HTTP and xDS answers about services and leaders.
+//! `resolver`: DNS, HTTP, xDS and Consul answers about services and leaders.
 
 use std::{
     net::SocketAddr,
@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_resolver::{Addresses, Config, Domain, Owner, Resolver, Scope};
@@ -21,6 +22,7 @@ use crate::{
 pub const DEFAULT_DNS: &str = "127.0.0.1:8653";
 pub const DEFAULT_HTTP: &str = "127.0.0.1:8680";
 pub const DEFAULT_XDS: &str = "127.0.0.1:8690";
+const DEFAULT_CONSUL: &str = "127.0.0.1:8500";
 
 #[derive(clap::Args)]
 pub struct ResolverArgs {
@@ -43,6 +45,15 @@ struct Settings {
     /// Also serve xDS here, for Envoy and gRPC. It takes 127.0.0.1:8690 if ADDR is left out
     #[arg(long, num_args = 0..=1, default_missing_value = DEFAULT_XDS, value_name = "ADDR")]
     xds: Option<SocketAddr>,
+    /// Also serve the reads of Consul's HTTP API here. It takes 127.0.0.1:8500 if ADDR is left out
+    #[arg(long, num_args = 0..=1, default_missing_value = DEFAULT_CONSUL, value_name = "ADDR")]
+    consul_http: Option<SocketAddr>,
+    /// Let whoever reaches --consul-http read the keys under this prefix. May be repeated [default: no keys]
+    #[arg(long, requires = "consul_http", value_parser = Scope::keys, value_name = "PREFIX")]
+    consul_kv: Vec<Scope>,
+    /// The name of the only datacenter in Consul's API
+    #[arg(long, requires = "consul_http", default_value = "dc1", value_parser = NonEmptyStringValueParser::new(), value_name = "NAME")]
+    consul_datacenter: String,
     /// Follow only this service. May be repeated [default: every service]
     #[arg(long, value_parser = Scope::service, value_name = "NAME")]
     service: Vec<Scope>,
@@ -129,13 +140,18 @@ pub fn describe(
         dns_tls,
         http,
         xds,
+        consul_http,
     }: Addresses,
 ) -> String {
-    let dns_tls = dns_tls.map_or_else(String::new, |address| {
-        format!(", DNS over TLS on {address}")
-    });
-    let xds = xds.map_or_else(String::new, |address| format!(", xDS on {address}"));
-    format!("The resolver answers DNS on {dns}{dns_tls}{xds} and HTTP on {http}.")
+    let others = [
+        ("DNS over TLS", dns_tls),
+        ("xDS", xds),
+        ("Consul's API", consul_http),
+    ];
+    let others: String = (others.iter())
+        .filter_map(|&(name, address)| Some(format!(", {name} on {}", address?)))
+        .collect();
+    format!("The resolver answers DNS on {dns}{others} and HTTP on {http}.")
 }
 
 impl Settings {
@@ -147,6 +163,7 @@ impl Settings {
                 dns_tls: self.dns_tls,
                 http: self.http,
                 xds: self.xds,
+                consul_http: self.consul_http,
             },
             tls: self.tls.files(),
             scopes: (self
@@ -156,8 +173,10 @@ impl Settings {
                 .into_iter())
             .chain(self.service)
             .chain(self.election)
+            .chain(self.consul_kv)
             .collect(),
             domain: self.domain,
+            consul_datacenter: self.consul_datacenter,
             ttl: self.ttl,
             max_udp_bytes: self.max_udp_bytes,
             hold: self.hold,

@@ -1,6 +1,8 @@
 //! `tidewater resolver`, asked by real programs: dig, curl, HAProxy and Prometheus.
 
 mod access;
+mod consul;
+mod consul_programs;
 mod consumers;
 mod odd_bytes;
 mod outages;
@@ -25,6 +27,7 @@ struct Listeners {
     dns: SocketAddr,
     dns_tls: Option<SocketAddr>,
     http: SocketAddr,
+    consul_http: Option<SocketAddr>,
 }
 
 /// A resolver that keeps its state file in the cluster's folder.

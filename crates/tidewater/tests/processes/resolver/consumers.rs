@@ -17,13 +17,13 @@ use super::{curl, fetch, start, stdout_of};
 use crate::support::{Background, TestCluster, eventually};
 
 /// A web server whose every page is one metric with the server's name.
-struct Backend {
-    address: String,
+pub struct Backend {
+    pub address: String,
     is_hung: Arc<AtomicBool>,
 }
 
 impl Backend {
-    fn start(ip: IpAddr, name: &'static str) -> Self {
+    pub fn start(ip: IpAddr, name: &'static str) -> Self {
         let listener = TcpListener::bind((ip, 0)).unwrap();
         let backend = Self {
             address: listener.local_addr().unwrap().to_string(),
@@ -49,6 +49,29 @@ impl Backend {
         });
         backend
     }
+}
+
+/// An address on the cluster's own loopback address that nothing listens on.
+pub fn free_address(cluster: &TestCluster) -> SocketAddr {
+    let listener = TcpListener::bind((cluster.client_address(0).ip(), 0)).unwrap();
+    listener.local_addr().unwrap()
+}
+
+/// Returns the process, and the address of its API.
+pub fn start_prometheus(cluster: &TestCluster, config: &str) -> (Background, SocketAddr) {
+    fs::write(cluster.dir().join("prometheus.yml"), config).unwrap();
+    let web = free_address(cluster);
+    let mut prometheus = Command::new("prometheus");
+    prometheus
+        .args([
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=metrics",
+            "--log.level=error",
+        ])
+        .arg(format!("--web.listen-address={web}"))
+        .current_dir(cluster.dir())
+        .stdin(Stdio::null());
+    (Background::start(prometheus), web)
 }
 
 #[tokio::test]
@@ -124,19 +147,7 @@ async fn prometheus_discovers_and_scrapes_an_instance() {
         target_label: job\n",
         at.http
     );
-    fs::write(cluster.dir().join("prometheus.yml"), text).unwrap();
-    let web: SocketAddr = TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap();
-    let mut prometheus = Command::new("prometheus");
-    prometheus
-        .args([
-            "--config.file=prometheus.yml",
-            "--storage.tsdb.path=metrics",
-            "--log.level=error",
-        ])
-        .arg(format!("--web.listen-address={web}"))
-        .current_dir(cluster.dir())
-        .stdin(Stdio::null());
-    let _prometheus = Background::start(prometheus);
+    let (_prometheus, web) = start_prometheus(&cluster, &text);
 
     let labels = || {
         fetch(&mut curl(&format!("http://{web}/api/v1/query?query=blue"))).1["data"]["result"][0]["metric"].clone()
