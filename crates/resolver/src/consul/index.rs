@@ -40,7 +40,7 @@ pub fn index_of(revision: Revision, held: usize) -> u64 {
 
 impl Standing {
     /// The index for a query that gives none.
-    pub fn index(&self) -> u64 {
+    fn index(&self) -> u64 {
         index_of(self.latest.min(self.reached), self.held)
     }
 

@@ -102,10 +102,13 @@ impl Consul {
                 Ok(reply) => return reply,
                 Err(pending) => pending,
             };
-            self.groups.join(&query.resource, &mut group);
-            let signal = match pending.needs_confirmation {
-                true => confirmations.changed(),
-                false => changes.changed(),
+            // A group's members wait for one signal, so that none sleeps on and keeps their answer.
+            let signal = if pending.needs_confirmation {
+                group = None;
+                confirmations.changed()
+            } else {
+                self.groups.join(&query.resource, &mut group);
+                changes.changed()
             };
             let limit = match pending.is_unanswerable {
                 true => query.wait.max(PATIENCE),
@@ -135,7 +138,7 @@ impl Consul {
             Err(reply) if reply.status == StatusCode::FORBIDDEN => return Ok(reply),
             Err(reply) => return fail_in_time(reply),
         };
-        let standing = view.standing(began);
+        let standing = view.standing(began, query.index);
         match standing.judge(query.index, query.is_consistent) {
             Verdict::Unconfirmed => {
                 view.demand_confirmation(&self.directory, began);
@@ -151,11 +154,10 @@ impl Consul {
                     is_unanswerable: false,
                 })
             }
-            Verdict::Unchanged(index) => Ok(view.label(view.body(&self.datacenter), index)),
+            Verdict::Unchanged(index) => Ok(view.reply(&self.datacenter, index)),
             Verdict::News(index) => {
-                let build = || view.body(&self.datacenter);
-                let reply = group.map_or_else(build, |it| it.share(standing.index(), build));
-                Ok(view.label(reply, index))
+                let build = || view.reply(&self.datacenter, index);
+                Ok(group.map_or_else(build, |it| it.share(query.index, index, build)))
             }
         }
     }

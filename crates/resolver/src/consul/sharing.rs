@@ -8,7 +8,7 @@ use std::{
 use super::request::Resource;
 use crate::web::Reply;
 
-/// An answer, with the index of the copy that it was built from.
+/// An answer, with its index.
 type Shared = OnceLock<(u64, Reply)>;
 
 /// The waiting queries, by what they ask for. Only its members keep a group, or its answer, alive.
@@ -41,9 +41,11 @@ impl Groups {
 }
 
 impl Membership {
-    pub fn share(&self, index: u64, build: impl Fn() -> Reply) -> Reply {
+    /// The group's answer, if that is news after `known`. It may be older than the one that `build`
+    /// gives with `index`, so that a storm of changes does not cost each member an answer of its own.
+    pub fn share(&self, known: u64, index: u64, build: impl Fn() -> Reply) -> Reply {
         match self.0.get_or_init(|| (index, build())) {
-            (built_at, reply) if *built_at == index => reply.clone(),
+            (shared, reply) if *shared > known => reply.clone(),
             _ => build(),
         }
     }
@@ -64,16 +66,16 @@ mod tests {
     }
 
     #[test]
-    fn an_answer_is_shared_only_by_those_that_waited_for_it_and_see_the_same_copy() {
+    fn an_answer_is_shared_only_by_those_that_waited_for_it_and_find_it_new() {
         let groups = Groups::default();
-        let share = |member: &Membership, index, text: &str| {
+        let share = |member: &Membership, known, text: &str| {
             let build = || Reply::text("text/plain", text.into());
-            member.share(index, build).body.to_vec()
+            member.share(known, known + 2, build).body.to_vec()
         };
         let [first, second, other] = [1, 1, 2].map(|path| member(&groups, path));
         assert_eq!(share(&first, 7, "first"), b"first");
-        assert_eq!(share(&second, 7, "second"), b"first");
-        assert_eq!(share(&second, 8, "newer"), b"newer");
+        assert_eq!(share(&second, 8, "second"), b"first");
+        assert_eq!(share(&second, 9, "newer"), b"newer");
         assert_eq!(share(&other, 7, "other"), b"other");
         assert_eq!(share(&member(&groups, 1), 7, "late"), b"late");
     }

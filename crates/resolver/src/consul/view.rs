@@ -7,7 +7,7 @@ use tidewater_client::Revision;
 
 use super::{
     catalog,
-    index::{MAX_REVISION, Standing},
+    index::{MAX_REVISION, Standing, index_of},
     kv,
     request::{Resource, Services},
 };
@@ -40,8 +40,8 @@ impl<'a> View<'a> {
         Ok(Self { resource, parts })
     }
 
-    /// For a query that `began` then.
-    pub fn standing(&self, began: Instant) -> Standing {
+    /// For a query that `began` then, and gave the index `known`.
+    pub fn standing(&self, began: Instant, known: u64) -> Standing {
         let snapshots = || self.parts.iter().map(|part| &part.snapshot);
         let newest =
             |of: &dyn Fn(&Part) -> Revision| self.parts.iter().map(of).max().unwrap_or_default();
@@ -56,6 +56,8 @@ impl<'a> View<'a> {
                 let held = self.lists(name).map(|(_, list)| list.held_count());
                 (changed, held.sum())
             }
+            // Saves going through a prefix whenever something else changes.
+            Resource::Keys(_) if index_of(latest, 0) <= known => (latest, 0),
             Resource::Keys(keys) => (newest(&|part| kv::changed(&part.snapshot, keys)), 0),
         };
         Standing {
@@ -73,15 +75,12 @@ impl<'a> View<'a> {
         }
     }
 
-    pub fn body(&self, datacenter: &str) -> Reply {
-        match self.resource {
+    /// The answer, with the headers that Consul's clients require.
+    pub fn reply(&self, datacenter: &str, index: u64) -> Reply {
+        let reply = match self.resource {
             Resource::Services(asked) => catalog::body(self.lists(&asked.name), asked, datacenter),
             Resource::Keys(keys) => kv::body(&self.parts, keys),
-        }
-    }
-
-    /// Adds the headers that Consul's clients require.
-    pub fn label(&self, reply: Reply, index: u64) -> Reply {
+        };
         let freshness = self.freshness();
         reply
             .with_age(freshness)
