@@ -64,7 +64,8 @@ impl StandingDelay {
         });
         window.waits += 1;
         window.least = window.least.min(wait);
-        if window.waits >= self.tuning.standing_waits && now >= window.since + self.tuning.standing
+        if window.waits >= self.tuning.standing_waits
+            && now >= window.since + self.tuning.standing()
         {
             self.last = Some((window.least, now));
             self.open = None;
@@ -119,7 +120,7 @@ mod tests {
         let (mut delay, mut now) = (StandingDelay::default(), Instant::now());
         let mut standing_after = |waits: [u32; 3]| {
             for wait in waits {
-                now += Tuning::DEFAULT.standing / 2;
+                now += Tuning::DEFAULT.standing() / 2;
                 delay.observe(wait * MS, now);
             }
             delay.get(now)

@@ -57,6 +57,9 @@ pub enum Use {
 }
 
 const USES: usize = Use::ALL.len();
+/// A client is getting on while it moves one part in this many of its bytes within the budget's patience.
+/// How long the whole would take says nothing: it is a matter of its link.
+const PROGRESS_PARTS: usize = 8;
 
 impl Use {
     pub const ALL: [Self; 7] = [

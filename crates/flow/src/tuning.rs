@@ -9,8 +9,7 @@ pub struct Tuning {
     pub tick: Duration,
     /// Averages reach this far back, and the window changes by its room in this time.
     pub memory: Duration,
-    /// A queue stands if every wait has shown it for this long, and there have been so many.
-    pub standing: Duration,
+    /// A queue stands if so many waits in a row have shown it, over as many ticks.
     pub standing_waits: u32,
     /// A node whose peers have gone must not go on believing its last figure.
     pub stale_after: Duration,
@@ -20,7 +19,7 @@ pub struct Tuning {
     pub crowded: Duration,
     /// Past this one, starting more clients only makes each start slower.
     pub crowded_link: Duration,
-    /// The same for the shard's tasks and for apply, which work in long steps.
+    /// The same for the shard's tasks, which work in long steps.
     pub crowded_work: Duration,
     /// A full link may lose one packet in so many.
     pub packets_per_loss: u32,
@@ -66,7 +65,6 @@ impl Tuning {
     pub const DEFAULT: Self = Self {
         tick: Duration::from_millis(20),
         memory: Duration::from_millis(640),
-        standing: Duration::from_millis(50),
         standing_waits: 3,
         stale_after: Duration::from_secs(2),
         tolerated: Duration::from_millis(3),
@@ -91,6 +89,10 @@ impl Tuning {
         teardown_spacing: Duration::from_micros(400),
     }
     .checked();
+
+    pub(crate) fn standing(&self) -> Duration {
+        self.tick * self.standing_waits
+    }
 
     /// What is left of an average's past once this long has `passed`.
     pub(crate) fn fading(&self, passed: Duration) -> f64 {

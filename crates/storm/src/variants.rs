@@ -115,7 +115,6 @@ pub fn perturbations() -> Vec<Variant> {
     each!(
         tick: FULL_LINK,
         memory: QUIET_BLIP,
-        standing: FULL_LINK,
         standing_waits: FULL_LINK,
         stale_after: NARROW_LINK,
         tolerated: BLIP,

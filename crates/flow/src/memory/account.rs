@@ -7,13 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Budget, USES, Use};
+use super::{Budget, PROGRESS_PARTS, USES, Use};
 
 /// A thread tells the node when it is this far out.
 const UNSETTLED_BYTES: usize = 64 << 10;
-/// A reader is getting on while it takes the least bytes that a client may hold, or one part in this
-/// many of what waits for it. How long the whole would take says nothing: it is a matter of its link.
-const PROGRESS_PARTS: usize = 8;
 
 /// One thread's way to the budget.
 #[derive(Debug)]
@@ -190,6 +187,7 @@ impl Account {
     }
 
     /// Whether the client has sat on memory for too long, and must be cut off. Ask every second or so.
+    /// Taking the least bytes that a client may hold also counts as getting on.
     pub fn has_overstayed(&self, now: Instant) -> bool {
         let least = self.budget().tuning().least_bytes;
         let mut has_overstayed = false;

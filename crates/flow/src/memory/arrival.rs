@@ -2,10 +2,8 @@
 
 use std::{sync::Arc, time::Instant};
 
-use super::{Budget, Seat, Use};
+use super::{Budget, PROGRESS_PARTS, Seat, Use};
 
-/// An upload is getting on while one part in this many comes within the budget's patience.
-const PROGRESS_PARTS: usize = 8;
 /// One that brings less than this in that time has stopped.
 const LEAST_BYTES: usize = 1 << 10;
 

@@ -10,12 +10,11 @@ use std::{
 };
 
 use super::{Budget, Claim, Seat, Use};
+use crate::long_work::is_quick;
 
 /// How long one waits while none who came before it is served. Readers that have stopped are cut
 /// off well within it.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// A prompt reader takes no longer than this, and a microsecond for each byte.
-const PROMPT: Duration = Duration::from_millis(250);
 /// A reader that is not prompt needs a longer claim than this for any but the small seat.
 const VAST_BYTES: usize = 4 << 20;
 
@@ -33,8 +32,9 @@ pub enum Pace {
 pub struct Standing(i8);
 
 impl Standing {
+    /// A prompt reader is as quick as a reply should be, but for a microsecond for each byte.
     pub fn note_claim(&mut self, bytes: usize, held: Duration) {
-        self.0 = match held <= PROMPT + Duration::from_micros(bytes as u64) {
+        self.0 = match is_quick(held.saturating_sub(Duration::from_micros(bytes as u64))) {
             true => (self.0 + 1).min(4),
             false => (self.0 - 3).max(-2),
         };
