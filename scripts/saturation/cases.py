@@ -156,6 +156,12 @@ def voter_cases() -> dict[str, Case]:
         cases[f"burst:{client}"] = replace(
             base, ramp_s=1, targets=(*all_up, ("all_ready_s", 15 if is_module else 25))
         )
+        # The voters have some room, but one has half of its CPU. In the last case another is dark.
+        half, dark = Trouble((0,), 0, cores=0.14), Trouble((1,), 0, loss=1)
+        starved = replace(base, cores=0.28, troubles=(half,), targets=all_up)
+        cases[f"starved-blip:{client}"] = starved
+        cases[f"starved-burst:{client}"] = replace(starved, ramp_s=1)
+        cases[f"starved-dark:{client}"] = replace(starved, after_blip=False, troubles=(half, dark))
         # A client must have an endpoint that still answers.
         cases[f"silent-two:{client}"] = replace(
             base,
