@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{FEW, Fitness, REST, Reading, SETTLED, SHORT_WAIT};
+use super::{FEW, Fitness, REST, Reading, SETTLED};
 use crate::{Gauges, Tuning};
 
 /// A node is sick if it repeats this part of its packets to the average live client, and strained from
@@ -102,8 +102,10 @@ impl Meter {
     fn judge(&mut self, now: Instant, is_stopped: bool) -> Fitness {
         let loss = self.lost / self.witnesses.max(f64::from(FEW));
         self.lossy_since = (loss > SICK_LOSS).then(|| self.lossy_since.unwrap_or(now));
-        // If every node is about to say the same, the others have said by then that they are strained.
-        let is_lossy = (self.lossy_since).is_some_and(|since| now >= since + 2 * SHORT_WAIT);
+        // One event for all its clients can cost each a packet, which they show with their next renewals. And
+        // if every node is about to say the same, the others have said by then that they are strained.
+        let outlasts_renewals = Tuning::DEFAULT.longest_hold + Tuning::DEFAULT.patience;
+        let is_lossy = (self.lossy_since).is_some_and(|since| now >= since + outlasts_renewals);
         if is_stopped && !self.was_stopped {
             let has_relapsed = (self.rests_until).is_some_and(|until| now < until + self.rest);
             self.rest = match has_relapsed {

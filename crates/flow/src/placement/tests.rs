@@ -389,7 +389,7 @@ fn a_node_is_sick_from_its_own_losses_and_not_from_one_clients() {
     let mut node = Measured(Meter::new(Instant::now()), Instant::now());
     node.0.note_packets(100_000, 100_000);
     assert_eq!(node.sick_steps(100, 1, true), 0);
-    assert!(node.sick_steps(10, 10, false) > 0);
+    assert!(node.sick_steps(45, 10, false) > 0);
     assert!(
         node.sick_steps(100, 0, false) < 15,
         "without a permit it does not rest"
@@ -397,10 +397,22 @@ fn a_node_is_sick_from_its_own_losses_and_not_from_one_clients() {
 }
 
 #[test]
+fn a_packet_that_every_client_loses_at_once_makes_no_node_sick() {
+    let mut node = Measured(Meter::new(Instant::now()), Instant::now());
+    for _ in 0..10 {
+        // Each shows it with its next renewal.
+        assert_eq!(
+            node.sick_steps(27, 7, true) + node.sick_steps(23, 0, true),
+            0
+        );
+    }
+}
+
+#[test]
 fn a_node_that_relapses_is_tried_ever_more_rarely() {
     let mut node = Measured(Meter::new(Instant::now()), Instant::now());
     let well_steps = 6000 - node.sick_steps(6000, 10, true);
-    assert!((20..40).contains(&well_steps), "{well_steps}");
+    assert!((200..280).contains(&well_steps), "{well_steps}");
 }
 
 fn plan(stance: Stance, others_serve: bool) -> (Plan, Placer, Instant) {

@@ -231,7 +231,8 @@ async fn admit(call: &Call) -> Result<(), Status> {
         method
             if suits_any_node(method)
                 && method.kind() == MethodKind::Unary
-                && call.connection.sends_back(method == Method::LeaseGrant) =>
+                && start.shows_a_start_elsewhere(method == Method::LeaseGrant)
+                && call.connection.sends_back() =>
         {
             return Err(errors::REFUSED);
         }

@@ -142,14 +142,13 @@ impl Connection {
         (!self.start.is_admitted() || (plan.others_serve && self.rotates())) && self.refuses(false)
     }
 
-    /// Whether to refuse a unary call, and hang up, because its instance would finish sooner on the node
-    /// where it began. A refusal alone would not do: the client gives every node that has greeted it a turn
+    /// Whether to refuse the call of an instance that has begun, because it would finish sooner on the node
+    /// where it did. A refusal alone would not do: the client gives every node that has greeted it a turn
     /// at each call, so the slowest would set its pace. It dials again, and waits for that greeting.
-    pub fn sends_back(&self, asks_for_lease: bool) -> bool {
-        let does = self.rotates()
-            && self.start.shows_a_start_elsewhere(asks_for_lease)
-            && self.refuses(true);
-        if does {
+    pub fn sends_back(&self) -> bool {
+        let does = self.rotates() && self.refuses(true);
+        // A session that renews here may have lost that node.
+        if does && self.outbox.streams_of_renewals.get() == 0 {
             self.wind_down();
         }
         does
@@ -161,11 +160,10 @@ impl Connection {
         loop {
             sleep(SHORT_WAIT).await;
             // A stock client waits for all its nodes' greetings at once, so a new one has found no other.
-            // One that has begun goes first here.
             let may_change_lines = self.client.get().is_some_and(|client| client.has_declared)
                 || self.start.has_polled()
                 || self.shard.plan.get().stance == Stance::Stopped;
-            if self.refuses(may_change_lines) {
+            if self.refuses(may_change_lines) || (self.start.has_begun() && self.sends_back()) {
                 return;
             }
         }

@@ -200,6 +200,10 @@ impl Start {
         }
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.has_begun.get()
+    }
+
     pub fn note_health_check(&self) {
         self.has_checked_health.set(true);
         self.has_polled.update(|has| has || self.is_in_line());
