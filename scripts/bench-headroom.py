@@ -111,7 +111,9 @@ class Bench:
         with self.site() as site:
             flags = self.load(site, self.check.instances) + " -once -ramp=3s -lifetime=2m"
             play = site.command(self.gofleet, "play", flags)
-            with subprocess.Popen(play, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as fleet:
+            with subprocess.Popen(
+                play, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            ) as fleet:
                 try:
                     time.sleep(12)
                     command = site.command(self.tidewater, "profile", f"--interval={PROFILE_S}")
@@ -170,7 +172,9 @@ class Bench:
 
 def p99_s(reached_ns: dict[str, int], instances: int) -> float:
     """From when each instance was due."""
-    times = [reached_ns.get(str(n), math.inf) / 1e9 - RAMP_S * n / instances for n in range(instances)]
+    times = [
+        reached_ns.get(str(n), math.inf) / 1e9 - RAMP_S * n / instances for n in range(instances)
+    ]
     return sorted(times)[math.ceil(0.99 * instances) - 1]
 
 

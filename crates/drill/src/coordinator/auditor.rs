@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::Context;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -126,12 +126,14 @@ impl Auditor {
             Ok(self.record.lock().revision >= revision)
         })
         .await?;
-        ensure!(
-            current,
-            "the auditor's watch never delivered revision {revision}; the last error was: {}",
-            run.pool.last_failure()
-        );
-        Ok(())
+        current
+            .then_some(())
+            .ok_or_else(|| run.pool.last_failure())
+            .with_context(|| {
+                format!(
+                    "the auditor's watch never delivered revision {revision}; the last error was"
+                )
+            })
     }
 
     /// Reads back every key that the record mentions, from nodes at random.

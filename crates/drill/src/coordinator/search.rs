@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tidewater_wire::{Method, pb};
+use tidewater_wire::{Method, Status, pb};
 
 use super::pool::Pool;
 use super::resources::{self, Gauges};
@@ -46,7 +46,7 @@ pub async fn run(args: &DrillArgs, stage: &Stage<'_>) -> anyhow::Result<ExitCode
         profile,
     };
     let most = ((f64::from(profile.instances) * args.search.up_to) as u32).clamp(1, MOST_INSTANCES);
-    let mut first = args.fleet.instances.unwrap_or(profile.instances).min(most);
+    let mut first = args.fleet.instances.unwrap_or(profile.instances);
     let mut found = Vec::new();
     for &workload in &args.workloads {
         let mut headroom = Headroom::new(workload, profile, args.search.ready_within, most);
@@ -173,7 +173,7 @@ impl Search<'_> {
                         format!("{error:#}").escape_debug().to_string(),
                     ))
                 };
-                let has_limit = site.claimed.get() && trial.first_limit().is_some();
+                let has_limit = error.is::<Status>() && trial.first_limit().is_some();
                 has_limit.then_some(trial).ok_or(error)
             }
         }

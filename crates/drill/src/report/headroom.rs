@@ -18,7 +18,7 @@ const LEAST_TIMES: f64 = 1.0 / 64.0;
 const FULL: f64 = 0.9;
 /// Where CPU is the limit, a cluster holds this many real Go clients for each of the drill's, which
 /// cost a node less. `scripts/bench-headroom.py` measures it.
-const REAL_CLIENTS_PER_PLAYED: f64 = 1.0;
+const REAL_CLIENTS_PER_PLAYED: f64 = 0.85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -178,7 +178,10 @@ impl Headroom {
             ready_within,
             fleet: profile.instances,
             client: profile.each_instance.client,
-            most,
+            most: match profile.each_instance.client {
+                ClientKind::EtcdGo => (f64::from(most) / REAL_CLIENTS_PER_PLAYED).ceil() as u32,
+                _ => most,
+            },
         }
     }
 
@@ -211,7 +214,7 @@ impl Headroom {
             self.largest_held().map(size),
             self.smallest_not_held().map(size),
         ) {
-            (None, None) => Some(first),
+            (None, None) => Some(first.min(self.most)),
             (Some(held), None) => (held < self.most).then(|| self.most.min(2 * held)),
             (None, Some(not)) => Some(not / 2)
                 .filter(|&half| f64::from(half) >= (LEAST_TIMES * f64::from(self.fleet)).max(1.0)),
@@ -392,7 +395,7 @@ mod tests {
         }
         assert!(search(limit_at(0)).summary().ends_with("no fleet was held"));
         assert!(
-            search(limit_at(16_000))
+            search(limit_at(20_000))
                 .summary()
                 .starts_with("HOLDS at least")
         );
@@ -406,6 +409,17 @@ mod tests {
         assert_eq!(found.to_string(), expected);
         let page = super::super::HeadroomPage(&[found]).to_string();
         assert!(page.contains("&lt;n3&gt;") && !page.contains("<n3>") && page.contains("<circle"));
+    }
+
+    #[test]
+    fn fewer_real_go_clients_are_promised_where_cpu_ran_out() {
+        let mut found = search(limit_at(2100));
+        found
+            .trials
+            .iter_mut()
+            .for_each(|it| it.uses[0].share = 1.0);
+        assert_eq!(found.instances(), 1700);
+        assert!(found.to_string().contains("It held 2000 of the drill's"));
     }
 
     #[test]

@@ -176,7 +176,7 @@ mod drill {
         let mut cluster = TestCluster::start(3).await;
         let (json, html) = (cluster.dir().join("r.json"), cluster.dir().join("r.html"));
         let options = format!(
-            "--find-limit --up-to 1 --ready-within 30 --endpoints {}",
+            "--find-limit --instances 15 --up-to 1 --ready-within 30 --endpoints {}",
             cluster.endpoints().join(",")
         );
         let mut command = like(
@@ -190,7 +190,11 @@ mod drill {
         cluster.kill(follower).unwrap();
         let (code, report) = outcome(search).await;
         assert_eq!(code, Some(0), "{report}");
-        assert_eq!(report.matches("HOLDS at least").count(), 2, "{report}");
+        assert_eq!(
+            report.matches("HOLDS at least 1.00 times").count(),
+            2,
+            "{report}"
+        );
 
         let found: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
         assert_eq!(
