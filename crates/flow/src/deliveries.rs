@@ -23,8 +23,11 @@
 //! Connections with few watches have a line of their own under the same rule, so a monitor is such an
 //! audience even beside a fleet.
 
+mod spacing;
+
 use std::time::{Duration, Instant};
 
+use self::spacing::Spacing;
 use crate::{
     Ticket, Tuning,
     line::{self, Line, Tickets},
@@ -48,6 +51,7 @@ pub struct Deliveries<T> {
     spent_until: [Instant; 2],
     /// Deliveries that have shared a renewal's write since the last pass.
     riders: usize,
+    spacing: Spacing,
 }
 
 /// What a delivery waits for. The shortest wait comes first.
@@ -96,6 +100,7 @@ impl<T> Deliveries<T> {
             long_hold: Duration::ZERO,
             spent_until: [now; 2],
             riders: 0,
+            spacing: Spacing::new(tuning, now),
         }
     }
 
@@ -163,6 +168,7 @@ impl<T> Deliveries<T> {
 
     /// The shard has been `busy` for that part of its time, and has just admitted so many `starts`.
     pub(crate) fn tick(&mut self, passed: Duration, link: Duration, busy: f64, starts: f64) {
+        (self.spacing).tick(passed, link, self.lines.iter().map(Line::len).sum());
         let tuning = &self.tuning;
         let part_of = |hold: Duration, part: f64| hold.mul_f64(part.clamp(0.0, 1.0));
         let excess = link.saturating_sub(tuning.tolerated);
@@ -198,7 +204,7 @@ impl<T> Deliveries<T> {
     /// When [`Deliveries::next`] will have one.
     pub(crate) fn due(&self) -> Option<Instant> {
         let dues = Wait::ALL.into_iter().filter_map(|wait| self.due_of(wait));
-        dues.min()
+        dues.min().map(|at| at.max(self.spacing.due()))
     }
 
     fn due_of(&self, wait: Wait) -> Option<Instant> {
@@ -213,10 +219,15 @@ impl<T> Deliveries<T> {
     }
 
     pub(crate) fn next(&mut self, now: Instant) -> Option<T> {
+        if now < self.spacing.due() {
+            return None;
+        }
         let wait = (1..=Wait::ALL.len())
             .map(|step| Wait::ALL[(self.last_served + step) % Wait::ALL.len()])
             .find(|&wait| self.due_of(wait).is_some_and(|at| at <= now))?;
         self.last_served = wait as usize;
+        let joined = line::first(&self.lines[wait as usize])?.at_age(Duration::ZERO);
+        (self.spacing).note_delivery(self.due_of(wait)?.max(joined), now);
         if let Some(bucket) = wait.bucket() {
             let hold = self.hold(wait);
             let unspent = (now - self.spent_until[bucket]).min(hold);

@@ -137,3 +137,39 @@ fn a_patient_stream_waits_on_a_calm_node_unless_an_event_is_urgent() {
     assert_eq!(deliveries.ride(tickets[2]), Some(2));
     assert_eq!(released(deliveries, now + TUNING.longest_hold), [0]);
 }
+
+/// Sends one event to 2,000 clients over a link that carries 5,000 packets a second and queues 150.
+/// Returns the packets that it drops, and when the last left.
+fn fan_out(deliveries: &mut Deliveries<()>, start: Instant) -> (u32, Duration) {
+    let (step, tick) = (Duration::from_millis(1), Tuning::DEFAULT.tick);
+    let (mut queues, mut dropped, mut took) = (vec![0; 100], 0, Duration::ZERO);
+    (0..2000).for_each(|_| _ = deliveries.join((), Wait::Brief, start));
+    for millis in 0..5000 {
+        let now = start + step * millis;
+        let sent = std::iter::from_fn(|| deliveries.next(now)).take(50).count() as u32;
+        let queue = (queues[queues.len() - 1] + sent).saturating_sub(5);
+        dropped += queue.saturating_sub(150);
+        queues.push(queue.min(150));
+        took = if sent > 0 { now - start } else { took };
+        if millis % 20 == 0 {
+            // The pings show it late.
+            deliveries.tick(tick, step * queues[queues.len() - 60] / 5, 0.0, 0.0);
+        }
+    }
+    (dropped, took)
+}
+
+#[test]
+fn a_burst_that_overflows_the_link_slows_the_next_ones_for_a_while() {
+    let (start, apart) = (Instant::now(), Duration::from_secs(5));
+    let mut deliveries = Deliveries::new(Tuning::DEFAULT, start);
+    let bursts = Vec::from_iter((0..24).map(|it| fan_out(&mut deliveries, start + apart * it)));
+    assert!(bursts[0].0 > 1500 && bursts[0].1 < Duration::from_millis(50));
+    let dropped: u32 = bursts[1..].iter().map(|it| it.0).sum();
+    assert!(dropped < 23 * 20, "{bursts:?}");
+    let slowest = bursts.iter().map(|it| it.1).max();
+    assert!(slowest < Some(Tuning::DEFAULT.patience), "{bursts:?}");
+
+    deliveries.tick(100 * apart, Duration::ZERO, 0.0, 0.0);
+    assert!(fan_out(&mut deliveries, start + apart * 124).1 < Duration::from_millis(50));
+}
