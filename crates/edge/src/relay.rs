@@ -83,6 +83,11 @@ impl Relay for Edge {
         }
     }
 
+    /// One that waits takes whatever permits there are meanwhile.
+    fn lacks_room(&self) -> bool {
+        self.0.reply_room.available_permits() == 0
+    }
+
     fn relay(
         &self,
         method: Method,

@@ -134,6 +134,8 @@ pub enum Whole<'a> {
 pub trait Relay: Sync {
     /// Its own answer to Status, but for what only the front end knows.
     fn status(&self) -> pb::StatusResponse;
+    /// Whether a long reply waits for the memory that others hold.
+    fn lacks_room(&self) -> bool;
     /// Makes a call of one request on the caller's behalf, and returns its encoded replies. Dropping
     /// them cancels the call. Once it may have had an effect, no error may be a refusal.
     fn relay(

@@ -89,6 +89,10 @@ impl Backend for Partial {
 }
 
 impl Relay for Partial {
+    fn lacks_room(&self) -> bool {
+        false
+    }
+
     fn status(&self) -> pb::StatusResponse {
         pb::StatusResponse::default()
     }

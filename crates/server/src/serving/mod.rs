@@ -18,7 +18,11 @@ use std::{io, sync::Arc, time::Duration};
 use tokio::task::JoinSet;
 
 use crate::{
-    backend::Report, front::clients::Questions, listener::Listener, resources::load, server::Server,
+    backend::{Report, Whole},
+    front::clients::Questions,
+    listener::Listener,
+    resources::load,
+    server::Server,
 };
 
 /// How long a stopping node waits for its clients to finish their calls and hang up.
@@ -90,6 +94,9 @@ async fn report_load(server: Arc<Server>) {
     let mut reported = 0;
     loop {
         tokio::time::sleep(load::BEAT).await;
+        if let Whole::Elsewhere(relay) = server.backend.whole() {
+            server.memory.note_relay_room(relay.lacks_room());
+        }
         let sent = server.load.sum(|shard| &shard.bytes_sent);
         server.backend.report(Report::Load {
             lag: (server.load.lag()).max(server.passwords.lag(std::time::Instant::now())),
