@@ -28,7 +28,7 @@ use std::{
     collections::{HashMap, hash_map::Entry},
     sync::{
         Mutex,
-        atomic::{AtomicIsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -143,6 +143,7 @@ pub struct Budget {
     used: [AtomicIsize; USES],
     /// Clients that wait for a whole grant or a claim.
     waiting: [AtomicIsize; USES],
+    lacks_relay_room: AtomicBool,
     seats: claim::Seats,
     /// Of the claims that have seats.
     seated_bytes: AtomicIsize,
@@ -157,6 +158,7 @@ impl Budget {
             tuning,
             used: Default::default(),
             waiting: Default::default(),
+            lacks_relay_room: Default::default(),
             seats: Default::default(),
             seated_bytes: Default::default(),
             claiming: Mutex::default(),
@@ -206,11 +208,18 @@ impl Budget {
         self.used(purpose) > self.tuning.own_bytes()
     }
 
+    /// An edge has room of its own for the replies that it passes on. While one waits for that, stopped
+    /// readers make way.
+    pub fn note_relay_room(&self, is_lacking: bool) {
+        self.lacks_relay_room.store(is_lacking, Relaxed);
+    }
+
     /// How long a client may hold memory for `purpose` without getting on.
     pub fn patience(&self, purpose: Use) -> Duration {
         // Readers are not blamed for a shortage that another use has made.
         let is_crowded = match purpose.is_granted_whole() {
             true => self.is_awaited(purpose),
+            false if purpose == Use::Replies && self.lacks_relay_room.load(Relaxed) => true,
             false => {
                 self.used(purpose) > self.tuning.common_bytes() / 2
                     && self.free(purpose) < self.tuning.own_bytes()
