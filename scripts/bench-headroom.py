@@ -20,7 +20,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
@@ -29,10 +28,10 @@ from pathlib import Path
 from saturation.cases import Case
 from saturation.cluster import Cluster, node_names
 from saturation.limits import Group, mounted
+from saturation.namespaces import GROUP_VARIABLE, run_in_own_namespaces
 from saturation.network import Network
 
-GROUP_VARIABLE = "HEADROOM_GROUP"
-WEIGHT, CLIENTS_WEIGHT = 64, 8
+CLIENTS_WEIGHT = 8
 RAMP_S, READY_WITHIN_S, GIVE_UP_S = 12, 5, 21
 PROFILE_S, DATA_KEYS_EACH = 10, 2
 TOLERANCE, PRECISION = 0.25, 1.15
@@ -176,19 +175,6 @@ def p99_s(reached_ns: dict[str, int], instances: int) -> float:
         reached_ns.get(str(n), math.inf) / 1e9 - RAMP_S * n / instances for n in range(instances)
     ]
     return sorted(times)[math.ceil(0.99 * instances) - 1]
-
-
-def run_in_own_namespaces() -> int:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    environment = {k: v for k, v in os.environ.items() if not k.startswith(("ETCD", "TIDEWATER_"))}
-    unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-    group = Group(f"headroom-{uuid.uuid4().hex}")
-    try:
-        group.set_weight(WEIGHT)
-        command = [*unshare, sys.executable, *sys.argv]
-        return subprocess.call(command, env=environment | {GROUP_VARIABLE: group.name})
-    finally:
-        group.remove()
 
 
 def main() -> int:

@@ -19,21 +19,15 @@ import dataclasses
 import fnmatch
 import json
 import os
-import resource
-import signal
 import subprocess
 import sys
 import traceback
-import uuid
 from pathlib import Path
 
 from saturation import figures, report, search, trial
 from saturation.cases import CASES, Case, Trouble
 from saturation.limits import Group
-
-# Names the control group, once the script runs in its own namespaces.
-GROUP_VARIABLE = "SATURATION_GROUP"
-WEIGHT = 64
+from saturation.namespaces import GROUP_VARIABLE, run_in_own_namespaces
 
 
 def programs(text: str) -> list[Path]:
@@ -110,20 +104,6 @@ def parse_options() -> tuple[argparse.Namespace, dict[str, Case]]:
     if options.runs < 1:
         parser.error("--runs must be at least 1")
     return options, cases
-
-
-def run_in_own_namespaces() -> int:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    environment = {k: v for k, v in os.environ.items() if not k.startswith(("ETCD", "TIDEWATER_"))}
-    unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-    group = Group(f"saturation-{uuid.uuid4().hex}")
-    try:
-        group.set_weight(WEIGHT)
-        command = [*unshare, sys.executable, *sys.argv]
-        return subprocess.call(command, env=environment | {GROUP_VARIABLE: group.name})
-    finally:
-        group.remove()
 
 
 def run_all(options: argparse.Namespace, cases: dict[str, Case], group: Group) -> int:
