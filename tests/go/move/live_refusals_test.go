@@ -122,7 +122,7 @@ func TestAnInterruptedMoveCanBeAbandonedOrRepeated(t *testing.T) {
 	// The alarm outlasts a restart of etcd, and the stage one of Tidewater.
 	command, _ := m.cutOverUntilSwitch()
 	command.kill()
-	m.etcd.restart()
+	require.NoError(t, m.etcd.Nodes()[0].Restart())
 	m.tidewater.restart()
 	neitherWrites()
 
@@ -154,7 +154,7 @@ func TestAMoveGoesOnAfterSomeoneLiftsEtcdsAlarm(t *testing.T) {
 	require.EqualValues(t, 1, must(client.Get(ctx, "/unseen")).Count)
 }
 
-func TestEdgesReplicasAndOwnWatchesSeeExactlyEtcdsHistory(t *testing.T) {
+func TestEdgesReplicasAndOwnClientsSeeExactlyEtcdsHistory(t *testing.T) {
 	t.Parallel()
 	ctx, m := t.Context(), startEtcd(t, 1, false)
 	client, position := m.dial(""), filepath.Join(t.TempDir(), "position")
@@ -164,6 +164,10 @@ func TestEdgesReplicasAndOwnWatchesSeeExactlyEtcdsHistory(t *testing.T) {
 	from := must(client.Put(ctx, "/own", "on etcd")).Header.Revision
 	running := m.tidewater.spawn(append([]string{"watch", "--rev", fmt.Sprint(from)}, behindBalancer...)...)
 	eventually(t, "the watch has begun", func() bool { return strings.Contains(running.output(), "on etcd") })
+
+	holder := m.tidewater.spawn("lock", "/held", "--ttl", "8s", "--endpoints", m.balanced[0], "--", "sleep", "600")
+	defer holder.kill()
+	eventually(t, "the lock is held", func() bool { return must(client.Get(ctx, "/held/", clientv3.WithPrefix())).Count == 1 })
 
 	m.found(m.snapshot())
 	m.follow()
@@ -210,4 +214,8 @@ func TestEdgesReplicasAndOwnWatchesSeeExactlyEtcdsHistory(t *testing.T) {
 		eventually(t, "the watch goes on", func() bool { return strings.Contains(watch.output(), "on Tidewater") })
 		require.Equal(t, 1, strings.Count(watch.output(), "on etcd"))
 	}
+	must(client.Put(ctx, "/abandoned", "", clientv3.WithLease(must(client.Grant(ctx, ttlSeconds+1)).ID)))
+	eventually(t, "the lease that nobody renews ends", func() bool { return must(client.Get(ctx, "/abandoned")).Count == 0 })
+	require.Empty(t, holder.ended, "the lock's holder gave up")
+	require.EqualValues(t, 1, must(client.Get(ctx, "/held/", clientv3.WithPrefix())).Count)
 }

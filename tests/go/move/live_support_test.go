@@ -165,7 +165,9 @@ func (b *background) output() string { return string(must(os.ReadFile(b.file))) 
 
 // kill ends the command, and those that it has started.
 func (b *background) kill() {
-	_ = syscall.Kill(-b.command.Process.Pid, syscall.SIGKILL) // It may have ended.
+	if len(b.ended) == 0 {
+		_ = syscall.Kill(-b.command.Process.Pid, syscall.SIGKILL) // It may have just ended.
+	}
 	<-b.ended
 }
 
