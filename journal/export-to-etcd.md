@@ -28,7 +28,7 @@ Writers get the refusal that etcd's Go client repeats, so a write made during th
 "there is no connection available", cannot be changed. `FailedPrecondition` could have said why, but fails every
 `Mutex.Lock` at once. Claims make no revision, but are refused too: the export deletes unclaimed keys (below).
 
-A cluster that follows a running etcd needs the same mode. It would add one command to `Op::suits_read_only`.
+A cluster that [follows a running etcd](live-move-from-etcd.md) uses the same mode.
 
 ## Writing the file
 

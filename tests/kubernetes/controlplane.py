@@ -186,13 +186,17 @@ def cut_power(members: Members, returning: int) -> dict[str, float | None]:
     return {"store_s": ready, "pods_listed_s": listed}
 
 
-def rehearse(members: Members) -> None:
+def start_control_plane(members: Members) -> None:
     subprocess.run(["openssl", "genrsa", "-out", "pki/sa.key", "2048"], check=True)
     Path("tokens.csv").write_text("t,admin,admin,system:masters\n")
     members.found()
     start_api_servers()
     assert wait(lambda: all_answer("/readyz"), 120), "the API servers are not ready"
     start_controllers()
+
+
+def rehearse(members: Members) -> None:
+    start_control_plane(members)
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(create_node, range(NODES)))
     time.sleep(15)

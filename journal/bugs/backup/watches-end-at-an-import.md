@@ -12,6 +12,8 @@
 
 But that is true of an import of any etcd. Two were given `k/a` with different values, and then the same `k/b`. Watches of the first met an import of the second. Both went on without an error, and never showed that `k/a` had changed. Without the change both exit with 5. That trades a clear error for a wrong answer, so it was dropped.
 
-**Left to try.** The operator could give `import` etcd's cluster id, to make a generation of. A trial import would then supersede the real one, so `import` would also need the `--rehearsal` of a restore. A position file would need the generation too.
+**A live move has no such bug.** [`import --follow`](../../live-move-from-etcd.md) is given etcd's id, and makes a generation of it. The move checks that id and the contents against the running etcd.
+
+**Left to try,** for an import without that. The operator could give `import` etcd's cluster id, to make a generation of. A trial import would then supersede the real one, so `import` would also need the `--rehearsal` of a restore.
 
 **Test.** `tests/known-bugs/tools/watch_ends_at_an_import.py`, which is expected to fail.

@@ -34,7 +34,7 @@ type liveMove struct {
 // startEtcd starts etcd, and lays out a Tidewater cluster of the same size.
 func startEtcd(t *testing.T, size int, secured bool, flags ...string) *liveMove {
 	layOut := func(command []string) *store {
-		c := must(cluster.New(cluster.Config{Size: size, Dir: t.TempDir(), Command: command, Flags: append([]string{"--bcrypt-cost=4"}, flags...)}))
+		c := must(cluster.New(cluster.Config{Size: size, Dir: t.TempDir(), Command: command, Direct: true, Flags: append([]string{"--bcrypt-cost=4"}, flags...)}))
 		t.Cleanup(func() {
 			c.Close()
 			for _, node := range c.Nodes() {

@@ -65,7 +65,6 @@ func TestThePauseOfALargeMove(t *testing.T) {
 	var it begun
 	timed("the snapshot", func() { it = m.snapshot() })
 	timed("the imports and the start", func() { m.found(it) })
-	follower := m.follow()
 
 	sessions := make([]*concurrency.Session, *scaleSessions)
 	timed("starting the sessions", func() {
@@ -86,6 +85,8 @@ func TestThePauseOfALargeMove(t *testing.T) {
 		}
 		require.Zero(t, lost, "sessions were lost %s", when)
 	}
+	requireSessions("before etcd was followed")
+	follower := m.follow()
 	r, client, first := newRecord(t), m.dial(""), must(root.Put(ctx, "/start", "")).Header.Revision
 	writeCtx, stopWriting := context.WithCancel(ctx)
 	defer stopWriting()
@@ -94,8 +95,15 @@ func TestThePauseOfALargeMove(t *testing.T) {
 	writers.Go(func() { r.write(writeCtx, client, "one") })
 	writers.Go(func() { r.contend(writeCtx, sessions[0]) })
 	writers.Go(func() { passLeases(writeCtx, client) })
-	m.awaitCopy(root, m.tidewater.dial(m.etcd.login))
-	timed("the status", func() { t.Log(m.run("status")) })
+	copied := m.tidewater.dial(m.etcd.login)
+	m.awaitCopy(root, copied)
+	eventually(t, "the leases are copied", func() bool {
+		return must(copied.TimeToLive(ctx, sessions[len(sessions)-1].Lease())).GrantedTTL == ttlSeconds
+	})
+	timed("the status", func() {
+		output, _ := m.tidewater.command(m.arguments("status")...).CombinedOutput()
+		t.Logf("%s", output)
+	})
 
 	command, finish := m.cutOverUntilSwitch()
 	requireSessions("on etcd")

@@ -1,0 +1,71 @@
+# Moving in from a running etcd
+
+> Area: backup. Status: current. Result: A client command copies etcd's changes into a read-only cluster, and etcd's own CORRUPT alarm freezes it for the cut-over.
+
+## The problem
+
+The move by snapshot paused writes for 10 s at 105 MiB, and lost 40 sessions of 40. A prototype kept a snapshot file current
+from a watch. But importing and starting alone took 5.5 to 7.4 s at that size, so the follower must be a cluster that already runs.
+
+## Where the follower runs
+
+| Option | Outcome |
+|---|---|
+| In the leader, as `serve --follow-etcd` | Not built. A node would need etcd's credentials and a client, and the follower would have to move with the leadership |
+| A client that repeats etcd's writes as transactions | Not built. It needs writes to be allowed, and a transaction is limited to 128 operations. It cannot put a key on a lease that has ended |
+| **A client, and one new kind of log command** | The state checks each step at its place in the log. So the command keeps nothing, may be killed, and may run twice. `cut-over` runs a copy of its own |
+
+The snapshot goes in by `import`, which already makes exact history at the disk's speed. Through the log it would be
+written twice, and the cluster would need a stage in which its history is incomplete. With `--follow` the import skips no
+revision. That is safe because only a cut-over opens the cluster, and it has seen etcd frozen at the same revision.
+
+A change must follow from its key's last: the next version, and the same creation revision. Revisions must have no gap.
+So the follower needs no progress notices, and a lost event shows at that key's next change, in the count of keys at the
+seal, or in the comparison of all keys.
+
+## Freezing etcd
+
+The trial that asked for this concluded that etcd has no freeze.
+
+| Option | Outcome |
+|---|---|
+| The `NOSPACE` alarm | Deletions, revocations and expiry go on |
+| Withdraw write permissions | Root keeps them, renewals need them, and expiry goes on |
+| Close etcd's port | Cannot be checked from outside. Leases expire meanwhile, and a move that is interrupted there loses every session |
+| Add members until it has no quorum | Not tried. It could not be undone without that quorum |
+| **The `CORRUPT` alarm** | etcd's `applierV3Corrupt` refuses puts, deletions, transactions, compaction, grants and revocations. Expiry is a revocation. Reads, watches and renewals do not pass through it. It is replicated and saved, and any id may raise it |
+
+The cost is in what clients are told. A write gets `DataLoss`, which etcd's Go client does not repeat, and `/readyz` fails. The
+alarm does not stop changes to users, so the seal compares the auth revision, and the guide asks for none after that.
+
+## Who may renew
+
+A frozen etcd still answers renewals. If Tidewater then ended that lease, the lock would have two holders. So the cluster opens
+only after etcd has stopped. Only the operator can stop it, hence `--switch`. The command then checks each member's URL
+with a call that only etcd answers with `Unimplemented`.
+
+The same holds the other way. A following cluster that answered a renewal would promise a lease that etcd may end. "The lease
+is gone" would end the session of a client that merely lists both stores. So it refuses. But clients arrive during the
+switch, before the cluster opens. Hence the *sealed* stage, in which both sides renew and neither ends a lease.
+`abandon` leaves that stage first, and waits for the longest TTL that Tidewater renewed, before etcd may end leases again.
+
+## What makes no revision
+
+| | How it is copied |
+|---|---|
+| Leases | The list is polled each second, and each new TTL is read once. An event on an unknown lease makes one with the shortest TTL, which is read again at each poll. A lease is removed only once its keys have gone |
+| Users and roles | The API has no password hashes. A new auth revision has the follower download a snapshot. etcd 3.4 does not give that revision, so it cannot be followed |
+| Compaction | By bisecting with reads. A watch would name the point, but replays all history if there is none |
+| A deletion of more keys than a request holds | It is sent as ranges, or as a lease. The follower finds them by counting the cluster's keys. Staging it over several entries would have needed more state |
+
+## Tidewater's own watches
+
+[An earlier attempt](bugs/backup/watches-end-at-an-import.md) guessed that an import was of the watched etcd. Here the import is
+told etcd's cluster id, and becomes a later generation of it, as after a takeover. The Rust and Go libraries needed no
+change. A position file is accepted if it names the first cluster of the line.
+
+Giving the cluster etcd's own id would also have kept Python's sessions. But that id is how members that were given different files refuse each other.
+
+## Figures
+
+FIGURES
