@@ -65,6 +65,7 @@ func TestAMoveThatCannotWorkIsRefusedBeforeAnythingChanges(t *testing.T) {
 	m.refuses("does not catch up", "status", "--timeout", "2s")
 	must(root.Compact(ctx, must(root.Put(ctx, "/missed", "")).Header.Revision))
 	m.refuses("etcd has compacted", "follow")
+	m.refuses("etcd has compacted", "status")
 	m.refuses("etcd has compacted", "cut-over", "--switch", "false")
 	must(root.Put(ctx, "/still", "writable"))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,10 @@ var (
 	scaleClients  = flag.Int("clients", 500, "the stock clients that share those sessions")
 	scaleMembers  = flag.Int("members", 3, "the members of each side")
 )
+
+func withoutProgress(output string) string {
+	return regexp.MustCompile(`comparing: .*\n`).ReplaceAllString(output, "")
+}
 
 // A benchmark: it logs the pause, and fails only if something is lost. $TMPDIR needs 20 times the data.
 func TestThePauseOfALargeMove(t *testing.T) {
@@ -65,6 +70,7 @@ func TestThePauseOfALargeMove(t *testing.T) {
 	var it begun
 	timed("the snapshot", func() { it = m.snapshot() })
 	timed("the imports and the start", func() { m.found(it) })
+	follower := m.follow()
 
 	sessions := make([]*concurrency.Session, *scaleSessions)
 	timed("starting the sessions", func() {
@@ -85,8 +91,7 @@ func TestThePauseOfALargeMove(t *testing.T) {
 		}
 		require.Zero(t, lost, "sessions were lost %s", when)
 	}
-	requireSessions("before etcd was followed")
-	follower := m.follow()
+	requireSessions("as they started")
 	r, client, first := newRecord(t), m.dial(""), must(root.Put(ctx, "/start", "")).Header.Revision
 	writeCtx, stopWriting := context.WithCancel(ctx)
 	defer stopWriting()
@@ -97,13 +102,11 @@ func TestThePauseOfALargeMove(t *testing.T) {
 	writers.Go(func() { passLeases(writeCtx, client) })
 	copied := m.tidewater.dial(m.etcd.login)
 	m.awaitCopy(root, copied)
-	eventually(t, "the leases are copied", func() bool {
-		return must(copied.TimeToLive(ctx, sessions[len(sessions)-1].Lease())).GrantedTTL == ttlSeconds
-	})
 	timed("the status", func() {
 		output, _ := m.tidewater.command(m.arguments("status")...).CombinedOutput()
-		t.Logf("%s", output)
+		t.Log(withoutProgress(string(output)))
 	})
+	requireSessions("during the comparison")
 
 	command, finish := m.cutOverUntilSwitch()
 	requireSessions("on etcd")
@@ -113,7 +116,7 @@ func TestThePauseOfALargeMove(t *testing.T) {
 	require.NoError(t, command.wait(t))
 	require.NoError(t, follower.wait(t))
 	r.awaitMore()
-	t.Logf("clients' writes paused for %v. The command said:\n%s", r.takePause(), command.output())
+	t.Logf("clients' writes paused for %v. The command said:\n%s", r.takePause(), withoutProgress(command.output()))
 	time.Sleep(2 * ttlSeconds * time.Second)
 	requireSessions("on Tidewater")
 	require.EqualValues(t, len(sessions), must(root.Get(ctx, "/app/instances/", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count)

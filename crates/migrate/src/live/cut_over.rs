@@ -11,7 +11,7 @@ use tidewater_wire::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{BEGIN_AGAIN, Comparison, Move, News, Position, count_of, leases::Ttls, refusal};
+use super::{BEGIN_AGAIN, Comparison, Move, News, Position, count_of, refusal};
 use crate::Error;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -105,7 +105,7 @@ impl Move<'_> {
         if at.stage() == MoveStage::Following {
             standing.etcd_revision = Some(self.check_pair(&at).await?);
             standing.is_fenced = self.etcd.is_fenced().await?;
-            standing.comparison = Some(self.compare(at.revision()).await?);
+            standing.comparison = Some(self.compare().await?);
             standing.forecast = self.forecast(allowance).await?;
             let at = self.position().await?;
             standing.are_rules_current =
@@ -116,11 +116,16 @@ impl Move<'_> {
 
     async fn forecast(&self, allowance: Allowance) -> Result<Option<Forecast>, Error> {
         let began = Instant::now();
-        let Ok(rehearsed) = timeout(self.patience, self.catch_up()).await else {
+        let copying = async {
+            match timeout(self.patience, self.catch_up()).await {
+                Ok(Ok(_)) => self.read_leases().await.map(Some),
+                Ok(Err(error)) => Err(error),
+                Err(_) => Ok(None),
+            }
+        };
+        let (Some((at, _, leases)), _) = tokio::try_join!(copying, self.count_keys())? else {
             return Ok(None);
         };
-        rehearsed?;
-        let (at, _, leases) = self.read_leases().await?;
         let reading = began.elapsed();
         // The fence, the leases, the seal and the opening are writes. Each takes about as long as this call,
         // which goes through etcd's log too.
@@ -136,17 +141,20 @@ impl Move<'_> {
         }))
     }
 
-    /// Waits until the cluster has reached etcd's present revision. Returns that, and its count of keys.
-    async fn catch_up(&self) -> Result<(i64, u64), Error> {
-        let all: pb::RangeResponse = self
-            .etcd
-            .read(Method::Range, &count_of(&[0], &[0], 0))
-            .await?;
-        let revision = all.header.unwrap_or_default().revision;
+    /// Waits until the cluster has reached etcd's present revision, and returns that.
+    async fn catch_up(&self) -> Result<i64, Error> {
+        let revision = self.etcd.header().await?.revision;
         while self.position().await?.revision().0 < revision {
             sleep(LOOK_EVERY).await;
         }
-        Ok((revision, all.count.unsigned_abs()))
+        Ok(revision)
+    }
+
+    /// etcd looks at every key for this, so it is done beside other steps.
+    async fn count_keys(&self) -> Result<u64, Error> {
+        let everything = count_of(&[0], &[0], 0);
+        let all: pb::RangeResponse = self.etcd.read(Method::Range, &everything).await?;
+        Ok(all.count.unsigned_abs())
     }
 
     /// Takes the move to its end, from any stage. `switch` must stop etcd and send clients to the cluster.
@@ -263,11 +271,11 @@ impl Move<'_> {
 
     async fn fence_and_seal(&self, at: &Position) -> Result<Position, Error> {
         self.etcd.fence(at.0.switches).await?;
-        let (revision, keys) = self.catch_up().await?;
+        let copying = async { Ok((self.catch_up().await?, self.copy_leases().await?)) };
+        let ((revision, mut leases), keys) = tokio::try_join!(copying, self.count_keys())?;
         let mut tries = 1..SEALS_TRIED;
         loop {
-            let (leases, rules_revision): (Ttls, _) =
-                tokio::try_join!(self.copy_leases(), self.rules_revision_of_etcd(at))?;
+            let rules_revision = self.rules_revision_of_etcd(at).await?;
             let (is_fenced, now) = tokio::try_join!(self.etcd.is_fenced(), self.etcd.header())?;
             if !is_fenced || now.revision != revision {
                 return Err(refusal("etcd can still take writes: its alarm was lifted"));
@@ -282,7 +290,7 @@ impl Move<'_> {
                 .enter(at, Step::Seal(contents), MoveStage::Sealed)
                 .await
             {
-                Err(_) if tries.next().is_some() => {}
+                Err(_) if tries.next().is_some() => leases = self.copy_leases().await?,
                 outcome => return outcome,
             }
         }

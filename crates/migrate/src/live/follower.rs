@@ -12,7 +12,7 @@ use tidewater_wire::{
 };
 use tokio::{sync::mpsc, time::sleep};
 
-use super::{BEGIN_AGAIN, Move, News, Position, count_of, of_etcd, refusal};
+use super::{BEGIN_AGAIN, Move, News, Position, count_of, fallen_behind, of_etcd, refusal};
 use crate::Error;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
@@ -85,10 +85,7 @@ impl Move<'_> {
     pub(super) async fn copy_changes(&self, at: &Position) -> Result<Infallible, Error> {
         self.check_pair(at).await?;
         let lost = |error| match error {
-            ClientError::Compacted { .. } => refusal(format!(
-                "etcd has compacted changes that the cluster lacks. {BEGIN_AGAIN}, and have etcd \
-                 keep its history for longer"
-            )),
+            ClientError::Compacted { .. } => fallen_behind(),
             error => of_etcd(error),
         };
         let options = WatchOptions {

@@ -100,6 +100,13 @@ fn refusal(reason: impl Into<String>) -> Error {
     Error::Unsafe(reason.into())
 }
 
+fn fallen_behind() -> Error {
+    refusal(format!(
+        "etcd has compacted changes that the cluster lacks. {BEGIN_AGAIN}, and have etcd keep its \
+         history for longer"
+    ))
+}
+
 /// Names etcd as the side that failed.
 fn of_etcd(error: ClientError) -> Error {
     match error.is(&errors::PERMISSION_DENIED) || error.is(&errors::USER_EMPTY) {
