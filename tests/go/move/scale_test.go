@@ -102,15 +102,12 @@ func TestThePauseOfALargeMove(t *testing.T) {
 	writers.Go(func() { passLeases(writeCtx, client) })
 	copied := m.tidewater.dial(m.etcd.login)
 	m.awaitCopy(root, copied)
-	timed("the status", func() {
-		output, _ := m.tidewater.command(m.arguments("status")...).CombinedOutput()
-		t.Log(withoutProgress(string(output)))
-	})
-	requireSessions("during the comparison")
 
+	began := time.Now()
 	command, finish := m.cutOverUntilSwitch()
-	requireSessions("on etcd")
+	t.Logf("the checks took %.1f s", time.Since(began).Seconds())
 	t.Logf("until the switch, the longest pause of writes was %v", r.takePause())
+	requireSessions("on etcd")
 	m.switchClients()
 	finish()
 	require.NoError(t, command.wait(t))

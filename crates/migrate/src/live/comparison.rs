@@ -8,6 +8,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidewater_client::Error as ClientError;
 use tidewater_wire::{Code, Method, pb};
+use tokio::time::{Instant, sleep};
 
 use super::{Move, News, count_of, fallen_behind};
 use crate::Error;
@@ -55,10 +56,13 @@ impl Move<'_> {
             }
             request.revision = ours.header.unwrap_or_default().revision;
             request.limit = ours.kvs.len() as i64 + 1;
+            let asked = Instant::now();
             let theirs: pb::RangeResponse = match self.etcd.read(Method::Range, &request).await {
                 Err(Error::Etcd(ClientError::Compacted { .. })) => return Err(fallen_behind()),
                 page => page?,
             };
+            // etcd has sessions to renew. The busier it is, the longer it is left alone.
+            sleep(asked.elapsed()).await;
             let pairs = ours.kvs.iter().zip(&theirs.kvs);
             let equal = pairs.take_while(|(a, b)| a == b).count();
             let next = [&ours, &theirs].map(|page| page.kvs.get(equal));
