@@ -68,4 +68,4 @@ Giving the cluster etcd's own id would also have kept Python's sessions. But tha
 
 ## Figures
 
-FIGURES
+`go -C tests/go test ./move -v -run LargeMove -keys 2000000` measures the pause.

@@ -10,6 +10,7 @@ mod leases;
 mod limits;
 mod list_cache;
 mod model;
+mod moving;
 mod paging;
 mod random_log;
 mod read_only;
