@@ -24,8 +24,11 @@ from processes import kill, running, start, wait
 TIDEWATER = sys.argv[6]
 BALANCER_PORT, ETCD_PORT, TIDEWATER_PORT = 4379, 2379, 3379
 SWITCHED = Path("switched")
-LOGIN = """--cacert=pki/etcd/ca.crt --cert=pki/apiserver-etcd-client.crt
-    --key=pki/apiserver-etcd-client.key""".split()
+LOGIN = [
+    "--cacert=pki/etcd/ca.crt",
+    "--cert=pki/apiserver-etcd-client.crt",
+    "--key=pki/apiserver-etcd-client.key",
+]
 
 
 async def balance() -> None:
@@ -107,7 +110,9 @@ def rehearse(members: Members) -> None:
     began = time.time()
     done = subprocess.check_output(move("cut-over", f"--switch=touch {SWITCHED}; kill -9 {pids}"))
     plane.note(cut_over=json.loads(done))
-    assert wait(lambda: plane.ready_pods() >= sets * plane.SET_SIZE, 150, pause=1), "pods are missing"
+    assert wait(lambda: plane.ready_pods() >= sets * plane.SET_SIZE, 150, pause=1), (
+        "pods are missing"
+    )
     before = probes.acknowledged
     assert wait(lambda: probes.acknowledged > before + 20, 60), "writes do not go on"
     probes.stop()
