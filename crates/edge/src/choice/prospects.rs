@@ -6,7 +6,7 @@
 //! |---|---|
 //! | Feeds edges | Their number |
 //! | Leads | One share more, so it feeds edges only when followers are behind |
-//! | Is behind, or silent | One share for each 250 ms, beyond what the best have lately lagged |
+//! | Is behind, or silent | One share at 150 ms beyond what the best have lately lagged, and four at twice that |
 //! | Is in another site | More than all the edges together |
 //!
 //! The present source is judged by its lag now, and the others by their worst of late. So edges leave
@@ -18,7 +18,7 @@ use prost::Message;
 
 /// Any busy node lags by this much.
 const TOLERATED: Duration = Duration::from_millis(50);
-const LAG_PER_SHARE: Duration = Duration::from_millis(250);
+const LAG_OF_A_SHARE: Duration = Duration::from_millis(150);
 /// A lag is averaged over the first, and its worst fades over the second.
 const AVERAGED_OVER: Duration = Duration::from_millis(400);
 const REMEMBERED_FOR: Duration = Duration::from_secs(15);
@@ -106,9 +106,6 @@ impl Prospects {
 
     /// Where an edge that is fed from `present` should now go, if anywhere. Ask a few times a second.
     pub fn better_than(&self, present: usize, mut chance: impl FnMut() -> f64) -> Option<usize> {
-        if !self.known[present].prospect.is_serving {
-            return None;
-        }
         let (place, gain) = (0..self.known.len())
             .filter(|&it| it != present && self.known[it].prospect.is_serving)
             .map(|it| (it, self.gain(present, it)))
@@ -153,7 +150,9 @@ impl Prospects {
         let is_far = !self.site.is_empty() && self.site != it.site;
         (f64::from(it.edges) + f64::from(newcomers)) / self.share()
             + f64::from(u8::from(it.is_leader))
-            + (lag.saturating_sub(self.tolerated())).div_duration_f64(LAG_PER_SHARE)
+            + (lag.saturating_sub(self.tolerated()))
+                .div_duration_f64(LAG_OF_A_SHARE)
+                .powi(2)
             + f64::from(u8::from(is_far)) * (self.known.len() + 1) as f64
     }
 }
