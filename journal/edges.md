@@ -1,6 +1,6 @@
 # Edges: a mirror of what clients use
 
-> Area: replicas. Status: current. Result: An edge serves the whole API from one ordered link to a voter, and keeps the promises under faults. [edge-feed.md](edge-feed.md) has since changed its merging and its costs.
+> Area: replicas. Status: current. Result: An edge serves the whole API from one ordered link to a voter, and keeps the promises under faults. [edge-feed.md](edge-feed.md) has since changed its merging and its costs, and [edges-under-load.md](edges-under-load.md) its health and its choice of a source.
 
 **Problem.** At 400,000 instances a replica used 2.2 to 2.6 cores and 150 MB/s of disk for its copy before it had many clients. Slow machines fell behind, and took the tiers below them along ([tenfold.md](tenfold.md)). Most of those writes are to keys that no client follows.
 
@@ -64,7 +64,4 @@ The simulator passed 1,000 seeds, with 3,089 jumps, 15,219 compacted watches and
 |---|---|
 | Run 400,000 with `scripts/bench-tenfold.py --edges`, beside 30 replicas | Nothing above shows the source's threads, or an edge's one feed thread, in a mass expiry |
 | Keep a waiter's place in a move by choice | Its old source withdraws it. So an edge that has one never moves by choice, even from the leader |
-| Measure an edge's network queue, and let it say that it is slow | It reports its line, pace and losses, but is never listed as late |
-| Prefer a source in the edge's own site, and take the time-outs from the heartbeat flags | They suit one site |
-| Series for tenants' limits on an edge; manifests | `limit list` has its figures, and `/metrics` does not |
 | Put the edge in the main simulator | Its own world has no consensus, leases or front end |

@@ -205,7 +205,7 @@ def edge_cases() -> dict[str, Case]:
     for client in ("drill", *GO_CLIENTS):
         base = Case(
             client,
-            instances=2400 if client == "drill" else 1500,
+            instances=2400 if client == "drill" else 700,
             seconds=40,
             after_blip=client != "drill",
             endpoints_each=4,

@@ -21,7 +21,7 @@ const TOLERATED: Duration = Duration::from_millis(50);
 const LAG_OF_A_SHARE: Duration = Duration::from_millis(150);
 /// A lag is averaged over the first, and its worst fades over the second.
 const AVERAGED_OVER: Duration = Duration::from_millis(400);
-const REMEMBERED_FOR: Duration = Duration::from_secs(15);
+const REMEMBERED_FOR: Duration = Duration::from_secs(25);
 /// An edge is sure to move for a gain of so many shares. For less it leaves that to chance, or all that see
 /// the same figures would move together.
 const SURE_GAIN: f64 = 2.0;
