@@ -17,3 +17,4 @@ Written by `scripts/index-journal.py`.
 | [Restarting every node in turn](../rolling-restart.md) | Measures a restart of five nodes in turn under 40,000 instances | current |
 | [Rounds paced by the trip, and commits told to those who wait](../rounds-by-the-trip.md) | On a slow network a crowd costs the leader a half to a third of the packets; the CPU targets on loopback are not met | current |
 | [Pacing rounds, and driving raft-rs](../rounds.md) | An idle node sends at once, and a busy one gathers its rounds | current |
+| [What limits hand-overs and 200 clients](../what-limits-hand-overs-and-crowds.md) | The targets beside ZooKeeper are missed. Half of the CPU is the kernel's, and no function of ours has over 1.5% | current |
