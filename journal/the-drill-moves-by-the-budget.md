@@ -1,6 +1,6 @@
 # The drill's clients move by the libraries' budget
 
-> Area: testing. Status: current. Result: Leadership lag after silent nodes is 0.4 to 0.6 s, from 1.9 and 3.1. That gain is the client's, not the store's.
+> Area: testing. Status: current. Result: Leadership lag after silent nodes is 0.4 to 1 s, from 1.9 and 3.1. That gain is the client's, not the store's.
 
 ## The problem
 
@@ -22,7 +22,7 @@ It does not knock, and the client that `--go-client` plays is as it was.
 | The leader is silent | 1.91 s | 0.64 s | 1 s |
 | Two followers are silent | 3.14 s | 0.44 s | 1.5 s |
 
-No session was lost. A candidate notices nothing before its next renewal, which can be 0.7 s after the legal moment, so the worst case is about 0.9 s with one silent node and 1.3 s with two.
+With another seed, the wider dials below and a load of 200, the silent cases took 0.77 and 1.01 s, and 0.59 and 0.95 s with `Attach`. No session was lost. A candidate notices nothing before its next renewal, which can be 0.7 s after the legal moment, so the worst case is about 0.9 s with one silent node and 1.3 s with two.
 
 ## What failed
 

@@ -16,7 +16,7 @@ The shares are from 2.5 s of `perf` on the five nodes.
 ## What stands in the way
 
 - **200 clients.** A call costs 2.4 to 2.7 times less CPU than ZooKeeper's. Four times needs a third of it gone, which is about three quarters of all our own code's share, or of the consensus threads'.
-  Only fewer, fuller rounds could give that, and [spacing them](commit-path.md#what-failed) slows clients that wait for their answers.
+  Only fewer, fuller rounds could give that, and [spacing them](rounds-by-the-trip.md#not-built) slows clients that wait for their answers.
 - **`Mutex`** made one transaction, one watch, one deletion and three reads for each hand-over. Two of those reads stand between a release and the next holder, and each must be confirmed by a majority.
   Skipping that takes trust in clocks.
 - **The Go module** has one such read, after its watch's event. Waiting in one call at the node would save a trip of the client, and often the confirmation. By the Lock call's figure, that would reach about 1.2 times, not 2. It was not built.

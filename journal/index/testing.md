@@ -28,5 +28,5 @@ Written by `scripts/index-journal.py`.
 | [Replicas in the storm model](../storm-replicas.md) | A coarse model shows the collapse at 400,000 on one machine | current |
 | [Tests for the last open bugs that had none](../tests-for-the-last-open-bugs.md) | Six known issues each got an expected failure | current |
 | [What the test harnesses of 0.5.0 play and check](../tests-of-0.5.0.md) | A catalogue of the faults, checks and scenarios of each harness, as released | current |
-| [The drill's clients move by the libraries' budget](../the-drill-moves-by-the-budget.md) | Leadership lag after silent nodes is 0.4 to 0.6 s, from 1.9 and 3.1. That gain is the client's, not the store's | current |
+| [The drill's clients move by the libraries' budget](../the-drill-moves-by-the-budget.md) | Leadership lag after silent nodes is 0.4 to 1 s, from 1.9 and 3.1. That gain is the client's, not the store's | current |
 | [Ten failures that had no trace](../untraced-failures.md) | Runs ten failures again, and records what each showed | current |
