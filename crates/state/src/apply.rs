@@ -12,7 +12,7 @@ use crate::{
     State, Sweep, Terms,
     deletions::Deletions,
     tree::Tree,
-    validate::{alarm_of, requests, require},
+    validate::{alarm_of, has_condition, requests, require},
     write::{Output, Writer},
 };
 
@@ -267,7 +267,7 @@ impl State {
         if *caller == Caller::Server && plan.succeeded && !self.begin_format_3_withdrawal(txn) {
             return Ok(Reply::ready(self.revision, Body::default()));
         }
-        if !txn.compare.is_empty() {
+        if has_condition(txn) {
             self.note_lock_ttls(&puts);
         }
         self.note_empty_candidates(&puts, Some(txn));

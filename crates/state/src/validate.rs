@@ -115,6 +115,13 @@ pub fn may_grow(op: &Op) -> bool {
     }
 }
 
+/// Whether it compares anything, at any depth. A join's candidacies are nested.
+pub(crate) fn has_condition(txn: &pb::TxnRequest) -> bool {
+    let is_conditional =
+        |request: &Request| matches!(request, Request::RequestTxn(it) if has_condition(it));
+    !txn.compare.is_empty() || both_branches(txn).any(is_conditional)
+}
+
 /// Whether either branch deletes, outside nested transactions.
 pub fn has_deletion(txn: &pb::TxnRequest) -> bool {
     both_branches(txn).any(|request| matches!(request, Request::RequestDeleteRange(_)))

@@ -65,6 +65,12 @@ fn a_secured_cluster_loses_its_leader() {
 }
 
 #[test]
+fn joins_are_repeated_when_the_leader_is_lost() {
+    let outcome = play_small("--attach --kill-leader-at 0.1 --auth --limits");
+    assert_eq!(outcome.evidence.hashes.unwrap().len(), 2);
+}
+
+#[test]
 fn a_lone_voter_replays_after_a_power_cut() {
     let outcome = play_small("--voters 1 --power-cut-at 0.1 --key-shape long --arrival waves");
     assert!(outcome.voters[0].replay_s.is_some());

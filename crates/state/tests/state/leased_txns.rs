@@ -1,6 +1,6 @@
 //! A grant and a transaction as one command.
 
-use tidewater_state::{Caller, JOIN_SUPERSEDED, Op, Reply, Rules, fill_in_grant, has};
+use tidewater_state::{Builder, Caller, JOIN_SUPERSEDED, Op, Reply, Rules, fill_in_grant, has};
 use tidewater_wire::{
     LeaseId, Status,
     attach::{Join, OF_THE_GRANT},
@@ -169,4 +169,12 @@ fn a_repeat_bars_earlier_attempts_for_two_minutes_even_once_its_lease_has_ended(
     store.pass(3000);
     store.apply_as(&bob, at_once(txn([], []))).unwrap();
     store.apply_as(&bob, attempt(0)).unwrap();
+}
+
+#[test]
+fn a_restore_waits_out_the_ttl_of_a_candidacy_that_has_ended() {
+    let mut store = Store::default();
+    let lease = lease_of(store.apply(attempt(0)));
+    store.apply(revoke(lease)).unwrap();
+    assert_eq!(Builder::from(store.state).longest_ttl(), 2);
 }
