@@ -6,7 +6,7 @@ At 1,000,000 instances, [the player](player.md) has a ready p99 of 0.82 s and an
 ([parallel-apply.md](parallel-apply.md)). The target is to stay within a fifth of the plain figures.
 
 **Three changes cut a secured start by about a tenth and a put by a fifth in the apply benchmark. The player showed no clear gain, and no target is met.**
-They are kept as [a patch](patches/access-cost.patch) and are not in the product, because they change apply and have had no independent fault testing.
+They [have since joined the product](apply-at-scale.md).
 
 ## Where the time goes
 

@@ -7,6 +7,8 @@ saves only the round trips. A prototype had shown that views could be states, se
 
 ## The join
 
+This part is superseded: a join is now [one command](one-commit-join.md).
+
 | Option | Verdict |
 |---|---|
 | Fields for keys and a candidacy, as in the prototype | The libraries' rules for drains, late copies and plain keys would be written again in the server |
@@ -57,7 +59,6 @@ consensus 27% and apply 12%. Patience still saves the packets, and the protocol 
 
 ## Left
 
-- The grant and the transaction in one entry would take a commit off every start.
 - Beginning a view takes the state's lock, so starts wait while a mass expiry is applied.
-- The Rust client still reads its own keys once in each TTL. It repeats an unanswered join over etcd's API.
+- The Rust client still reads its own keys once in each TTL.
 - Unlike a watch, a view that is behind does not count in `watch_lag_seconds`, and slows no writer.
