@@ -42,15 +42,15 @@ On separate machines the joins of `Attach` took about 40 µs each, and the helpe
 | [One command for a join](one-commit-join.md) | | It is in both of those runs |
 | A reader spins for 80 µs, and apply lets it in after the next command | Each slice of 0.3 ms handed the lock to sleeping readers, and then slept itself: two wake-ups with nobody working | Not measured: the player has no readers |
 | A large entry does not wake a shard that has no watches | Behind edges a voter's idle shards took 0.2 of a core, and wake-ups a tenth of apply | Likewise |
-| Busy entries are 5 ns apart for each lease, up to 5 ms | Above | GAP_RESULT |
-| Puts are routed only as deep as the cut needs. Batches are twice as large. Helpers spin for 0.2 ms after one | The table above. An idle helper gave its core away, and waited for as long as it ran | PARALLEL_RESULT |
-| The three changes of [access-cost.md](access-cost.md). A lease's owner and grantee are removed on other threads | | SECURED_RESULT |
+| Puts are routed only as deep as the cut needs. Batches are twice as large. Helpers spin for 0.2 ms after one | The table above. An idle helper gave its core away, and waited for as long as it ran | Not measured: it needs idle cores |
+| The three changes of [access-cost.md](access-cost.md). A lease's owner and grantee are removed on other threads | | **Apply 27.5 s before and 20.1 s after,** at 400,000 on one thread with users and limits. That is 16% more than without them, in another pair |
 | Stale deadlines are tidied from 10 for each live one, not 4 | A lengthened lease that is renewed at the usual pace leaves 8 | Not measured |
 
 With the stock start on one thread, at 400,000, apply took 17.2 s before and 17.3 s after.
 
 ## Wrong guesses
 
+- That a large fleet's entries should be further apart: 5 ns for each lease, or 2 ms at 400,000. In two pairs, with the cores swapped, consensus took 6.5 and 7.4 s against 7.1 and 9.0. But apply saved nothing, and the expiry was 9.5 and 3.4 s late against 4.5 and 1.8. [It was taken out](patches/gap-by-fleet.patch), though the other pairs here had it. A real network spaces entries anyway.
 - That looking ahead to a join's keys would be enough. A tenth of the thread then went on the two ends of its election, which are searched for too.
 - That renewals had become dear on separate machines, at 4 µs. The leader there also took 5,500 puts a second, and the followers' CPU time included what their hosts withheld.
 

@@ -56,9 +56,6 @@ const BUSY_ROUND: usize = 3;
 /// While apply is behind, entries are this fraction of its lag apart, up to [`LONGEST_GAP`].
 const GAPS_PER_LAG: u32 = 3;
 const LONGEST_GAP: Duration = Duration::from_millis(5);
-/// Busy entries are this far apart for each lease: 2 ms at 400,000. Such a fleet's renewals never pause, and
-/// each entry costs every node several wake-ups.
-const GAP_PER_LEASE: Duration = Duration::from_nanos(5);
 
 /// Starts a round at once when idle, as the last one finishes when busy, and sooner when full.
 #[derive(Default)]
@@ -83,16 +80,9 @@ impl Pacer {
     /// When the next entry may be made, given how long entries now wait to be applied. Made sooner, it
     /// would only wait longer, and apply can share its work among threads only if entries are large.
     /// While expiry is paced, apply is short of time without lagging, since the lease clock waits instead.
-    pub fn next_round_for_apply(
-        &self,
-        lag: Duration,
-        is_expiry_paced: bool,
-        fleet_size: u64,
-    ) -> Duration {
+    pub fn next_round_for_apply(&self, lag: Duration, is_expiry_paced: bool) -> Duration {
         let lag = if is_expiry_paced { Duration::MAX } else { lag };
-        let leases = u32::try_from(fleet_size).unwrap_or(u32::MAX);
-        let for_fleet = LONGEST_GAP.min(GAP_PER_LEASE * leases * u32::from(self.busy));
-        self.started + for_fleet + LONGEST_GAP.min(lag / GAPS_PER_LAG)
+        self.started + LONGEST_GAP.min(lag / GAPS_PER_LAG)
     }
 
     /// As [`next_round`](Self::next_round), for reads. They need no sync, so a round may follow a finished one sooner.
@@ -142,18 +132,8 @@ mod tests {
     fn entries_are_furthest_apart_while_expiry_is_paced() {
         let (mut pacer, now) = (Pacer::default(), Duration::from_secs(1));
         pacer.start_round(now, 1);
-        let next = [false, true].map(|paced| pacer.next_round_for_apply(Duration::ZERO, paced, 0));
+        let next = [false, true].map(|paced| pacer.next_round_for_apply(Duration::ZERO, paced));
         assert_eq!(next, [now, now + LONGEST_GAP]);
-    }
-
-    #[test]
-    fn a_large_fleet_spaces_only_busy_entries() {
-        let (mut pacer, now) = (Pacer::default(), Duration::from_secs(1));
-        let gaps = [1, BUSY_ROUND].map(|served| {
-            pacer.start_round(now, served);
-            pacer.next_round_for_apply(Duration::ZERO, false, 400_000) - now
-        });
-        assert_eq!(gaps, [Duration::ZERO, Duration::from_millis(2)]);
     }
 
     #[test]

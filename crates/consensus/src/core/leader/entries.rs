@@ -68,7 +68,6 @@ impl Core {
         let (now, committed, beat) = (self.cx.now, self.committed(), self.beat());
         let unfinished = committed < self.last_index();
         let (apply_lag, is_paced) = (self.apply_lag(), self.loads.is_expiry_paced());
-        let fleet_size = self.grants.fleet_size;
         let leading = self.lead();
         let (pacer, intake) = (&leading.pacer, &leading.intake);
         let by_rounds = match beat.is_zero() || intake.bytes() >= FULL_BEAT_BYTES {
@@ -81,7 +80,7 @@ impl Core {
         };
         let patience = leading.trips.usual() * PATIENT_TRIPS;
         let by_patience = intake.patient_since().map(|since| since + patience);
-        let by_apply = pacer.next_round_for_apply(apply_lag, is_paced, fleet_size);
+        let by_apply = pacer.next_round_for_apply(apply_lag, is_paced);
         // A patient batch waits for just such a write.
         self.cx.gathering.writes = now < by_rounds && by_patience.is_none();
         by_rounds.max(by_apply).max(by_patience.unwrap_or_default())
