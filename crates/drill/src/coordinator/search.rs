@@ -51,7 +51,18 @@ pub async fn run(args: &DrillArgs, stage: &Stage<'_>) -> anyhow::Result<ExitCode
     for &workload in &args.workloads {
         let mut headroom = Headroom::new(workload, profile, args.search.ready_within, most);
         while let Some(instances) = headroom.next_size(first) {
-            let trial = search.try_size(workload, instances).await?;
+            let has_results = !(found.is_empty() && headroom.trials.is_empty());
+            let trial = match search.try_size(workload, instances).await {
+                // What has been found still stands, unless a node has crashed.
+                Err(error) if has_results && !error.is::<tidewater_cluster::Error>() => {
+                    let why = format!(
+                        "The search was cut short: {}",
+                        format!("{error:#}").escape_debug()
+                    );
+                    Trial::new(profile, instances, Outcome::Unfair(why))
+                }
+                trial => trial?,
+            };
             stage.status.print(&trial)?;
             headroom.trials.push(trial);
         }

@@ -16,8 +16,8 @@ const PRECISION: f64 = 1.1;
 const LEAST_TIMES: f64 = 1.0 / 64.0;
 /// A resource has run out at this share.
 const FULL: f64 = 0.9;
-/// Where CPU is the limit, a cluster holds this many real Go clients for each of the drill's, which
-/// cost a node less. `scripts/bench-headroom.py` measures it.
+/// A cluster holds this many of etcd's real Go clients for each of the drill's, which cost a node
+/// less. `scripts/bench-headroom.py` measures it.
 const REAL_CLIENTS_PER_PLAYED: f64 = 0.85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -242,12 +242,11 @@ impl Headroom {
         Some(limits.min_by_key(|it| it.0).filter(|_| is_found)?.1)
     }
 
-    /// Unless the limit is known to be something else, real clients are taken to cost more.
+    /// Real clients take the same space and descriptors, but more of all else.
     fn allowance(&self) -> f64 {
         match (self.client, self.first_limit().map(|it| it.resource)) {
-            (ClientKind::EtcdGo, None | Some(Resource::Cpu | Resource::ClientThread)) => {
-                REAL_CLIENTS_PER_PLAYED
-            }
+            (_, Some(Resource::Quota | Resource::Descriptors)) => 1.0,
+            (ClientKind::EtcdGo, _) => REAL_CLIENTS_PER_PLAYED,
             _ => 1.0,
         }
     }
@@ -309,7 +308,7 @@ impl Headroom {
         }];
         if let Some(held) = self.largest_held().filter(|_| self.allowance() < 1.0) {
             reasons.push(format!(
-                "It held {} of the drill's instances. Real Go clients take more of a node's CPU, so {:.0}% are counted.",
+                "It held {} of the drill's instances. Real Go clients cost a node more, so {:.0}% are counted.",
                 held.instances,
                 100.0 * self.allowance()
             ));
@@ -386,12 +385,12 @@ mod tests {
             .filter(|&it| it >= 31)
         {
             let found = search(limit_at(limit));
-            let held = found.instances();
+            let held = found.largest_held().unwrap().instances;
             assert!(
                 held <= limit && f64::from(limit) <= PRECISION * f64::from(held),
                 "{limit}: {held}"
             );
-            assert_eq!(found.verdict() == Verdict::Passed, limit >= 1000);
+            assert_eq!(found.verdict() == Verdict::Passed, held > 1176);
         }
         assert!(search(limit_at(0)).summary().ends_with("no fleet was held"));
         assert!(
@@ -404,22 +403,22 @@ mod tests {
     #[test]
     fn the_cause_is_named_and_a_nodes_name_stays_text() {
         let found = search(limit_at(2100));
-        let expected = "HOLDS 2.00 times the fleet (2000 instances) in a blip with all voters up\n  \
-                        First to run out: the network on <n3> (so).\n";
+        let expected = "HOLDS 1.70 times the fleet (1700 instances) in a blip with all voters up\n  \
+                        First to run out: the network on <n3> (so).\n  \
+                        It held 2000 of the drill's instances. Real Go clients cost a node more, so 85% are counted.\n";
         assert_eq!(found.to_string(), expected);
         let page = super::super::HeadroomPage(&[found]).to_string();
         assert!(page.contains("&lt;n3&gt;") && !page.contains("<n3>") && page.contains("<circle"));
     }
 
     #[test]
-    fn fewer_real_go_clients_are_promised_where_cpu_ran_out() {
+    fn real_go_clients_need_no_more_descriptors() {
         let mut found = search(limit_at(2100));
         found
             .trials
             .iter_mut()
-            .for_each(|it| it.uses[0].share = 1.0);
-        assert_eq!(found.instances(), 1700);
-        assert!(found.to_string().contains("It held 2000 of the drill's"));
+            .for_each(|it| it.uses[1].resource = Resource::Descriptors);
+        assert_eq!(found.instances(), 2000);
     }
 
     #[test]
