@@ -22,6 +22,8 @@ const LAG_OF_A_SHARE: Duration = Duration::from_millis(150);
 /// A lag is averaged over the first, and its worst fades over the second.
 const AVERAGED_OVER: Duration = Duration::from_millis(400);
 const REMEMBERED_FOR: Duration = Duration::from_secs(25);
+/// A longer lag is remembered as this, so that a source that has recovered has edges within half a minute.
+const WORST_REMEMBERED: Duration = Duration::from_millis(500);
 /// An edge is sure to move for a gain of so many shares. For less it leaves that to chance, or all that see
 /// the same figures would move together.
 const SURE_GAIN: f64 = 2.0;
@@ -86,7 +88,8 @@ impl Prospects {
         let kept = |memory| (-passed.div_duration_f64(memory)).exp();
         let (lag, old) = (Duration::from_micros(prospect.lag), kept(AVERAGED_OVER));
         known.lag = known.lag.mul_f64(old) + lag.mul_f64(1.0 - old);
-        known.worst = known.lag.max(known.worst.mul_f64(kept(REMEMBERED_FOR)));
+        let remembered = known.worst.min(WORST_REMEMBERED);
+        known.worst = known.lag.max(remembered.mul_f64(kept(REMEMBERED_FOR)));
         known.prospect = prospect;
     }
 
@@ -266,7 +269,7 @@ mod tests {
             fleet.prospects.hear(1, prospect.clone(), fleet.now);
         }
         fleet.run(1, |_, _| 0);
-        assert!(fleet.prospects.lags(0).1 >= 5 * BEAT);
+        assert!(fleet.prospects.lags(0).1 >= 4 * BEAT);
     }
 
     #[test]
