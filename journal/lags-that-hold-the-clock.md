@@ -34,6 +34,18 @@ A node that leaves its source sends an empty report. The source then took the si
 
 Short silences still cost their length beyond 0.3 s, which was 0.1 to 0.2 s in 10 s. [Putting that grace off](deferred-grace.md) has been tried.
 
+## With both changes
+
+On 60 edges, the clock lost under 0.1 s in 10 through the end of the first ramp and the blip's first 5 s. Leadership lag with the stock start was still 4.1 s with a failover, and 5.9 s without. One run each.
+
+| Guess | Against it |
+|---|---|
+| The 3 s of grace for twelve killed edges delayed the dead fleet | The count of leases fell between 6 and 9 s, during that grace. `expiry_lag_seconds` counts grace, though lapsed leases get none |
+| Dead leases had been lengthened | No renewal was lengthened from 12 s before the blip until 10 s after it |
+
+Within a second of the legal moment, 88% and 93% of the services were led. The rest came over 3 to 5 s, while the worst edges took 2 to 4 s for a renewal or an admission.
+So those winners probably learnt late. They were not traced one by one, and the count of leases would not show a few that ended late.
+
 ## The other holds
 
 Lengthened leases were meant to replace some of them. None was removed. These verdicts are reasoned, not measured.
