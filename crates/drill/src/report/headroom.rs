@@ -18,7 +18,7 @@ const LEAST_TIMES: f64 = 1.0 / 64.0;
 const FULL: f64 = 0.9;
 /// A cluster holds this many of etcd's real Go clients for each of the drill's, which cost a node
 /// less. `scripts/bench-headroom.py` measures it.
-const REAL_CLIENTS_PER_PLAYED: f64 = 0.85;
+const REAL_CLIENTS_PER_PLAYED: f64 = 0.9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -390,7 +390,7 @@ mod tests {
                 held <= limit && f64::from(limit) <= PRECISION * f64::from(held),
                 "{limit}: {held}"
             );
-            assert_eq!(found.verdict() == Verdict::Passed, held > 1176);
+            assert_eq!(found.verdict() == Verdict::Passed, held > 1111);
         }
         assert!(search(limit_at(0)).summary().ends_with("no fleet was held"));
         assert!(
@@ -403,9 +403,9 @@ mod tests {
     #[test]
     fn the_cause_is_named_and_a_nodes_name_stays_text() {
         let found = search(limit_at(2100));
-        let expected = "HOLDS 1.70 times the fleet (1700 instances) in a blip with all voters up\n  \
+        let expected = "HOLDS 1.80 times the fleet (1800 instances) in a blip with all voters up\n  \
                         First to run out: the network on <n3> (so).\n  \
-                        It held 2000 of the drill's instances. Real Go clients cost a node more, so 85% are counted.\n";
+                        It held 2000 of the drill's instances. Real Go clients cost a node more, so 90% are counted.\n";
         assert_eq!(found.to_string(), expected);
         let page = super::super::HeadroomPage(&[found]).to_string();
         assert!(page.contains("&lt;n3&gt;") && !page.contains("<n3>") && page.contains("<circle"));

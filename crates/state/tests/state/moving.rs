@@ -50,8 +50,12 @@ fn changes<'a>(history: impl IntoIterator<Item = &'a Change>) -> Step {
 }
 
 fn leases(ours: &State, theirs: &State) -> Step {
-    let granted = theirs.lease_ttls().map(|(id, ttl)| MovedLease { id: id.0, ttl });
-    let ended = ours.lease_ttls().filter(|(id, _)| theirs.lease_ttl(*id).is_none());
+    let granted = theirs
+        .lease_ttls()
+        .map(|(id, ttl)| MovedLease { id: id.0, ttl });
+    let ended = ours
+        .lease_ttls()
+        .filter(|(id, _)| theirs.lease_ttl(*id).is_none());
     Step::Leases(MovedLeases {
         granted: granted.collect(),
         ended: ended.map(|(id, _)| id.0).collect(),
@@ -120,7 +124,13 @@ fn a_change_that_does_not_follow_is_refused_with_its_whole_request() {
     let ([a, b, a2, no_b], [x, _, z]) = (&etcd.history[..], &other.history[..]) else {
         panic!("each write makes a change");
     };
-    for wrong in [vec![b], vec![a, a2], vec![x, b, a2], vec![a, b, a], vec![a, b, z, no_b, no_b]] {
+    for wrong in [
+        vec![b],
+        vec![a, a2],
+        vec![x, b, a2],
+        vec![a, b, a],
+        vec![a, b, z, no_b, no_b],
+    ] {
         let refusal = take(&mut follower(Builder::default()), changes(wrong)).unwrap_err();
         assert!(refusal.message.contains("differ"), "{refusal:?}");
     }
@@ -138,7 +148,10 @@ fn only_a_cluster_with_all_of_etcd_renews_and_only_an_open_one_writes() {
             && store.apply(store.state.switch_read_only()).is_err()
     };
     let seal = Step::Seal(contents(&etcd.state));
-    assert!(take(&mut ours, seal.clone()).is_err(), "a revision is missing");
+    assert!(
+        take(&mut ours, seal.clone()).is_err(),
+        "a revision is missing"
+    );
     take(&mut ours, changes(&etcd.history)).unwrap();
     assert!(take(&mut ours, seal.clone()).is_err(), "a TTL is missing");
     let step = leases(&ours.state, &etcd.state);
@@ -146,7 +159,12 @@ fn only_a_cluster_with_all_of_etcd_renews_and_only_an_open_one_writes() {
     assert_eq!(take(&mut ours, enter(MoveStage::Open)), Err(MOVE_OVERTAKEN));
     assert!(is_closed(&mut ours) && renew(&mut ours) == NOT_RENEWED);
     ours.terms.quota_bytes = 1;
-    assert!(take(&mut ours, seal.clone()).unwrap_err().message.contains("quota"));
+    assert!(
+        take(&mut ours, seal.clone())
+            .unwrap_err()
+            .message
+            .contains("quota")
+    );
     ours.terms.quota_bytes = 0;
 
     // What a cut-over had sent does nothing once it has been abandoned.
@@ -160,7 +178,10 @@ fn only_a_cluster_with_all_of_etcd_renews_and_only_an_open_one_writes() {
     assert_eq!(ours.apply(late_opening).err(), Some(MOVE_OVERTAKEN));
 
     take(&mut ours, enter(MoveStage::Open)).unwrap();
-    assert_eq!(ours.apply(Op::Put(put("b", "", 0))).unwrap().revision, Revision(3));
+    assert_eq!(
+        ours.apply(Op::Put(put("b", "", 0))).unwrap().revision,
+        Revision(3)
+    );
     for late in [changes(&etcd.history), enter(MoveStage::Following)] {
         assert_eq!(take(&mut ours, late), Err(MOVE_OVERTAKEN));
     }
@@ -195,6 +216,9 @@ fn new_rules_end_only_the_logins_whose_passwords_have_changed() {
     take(&mut ours, rules(6, "2")).unwrap();
     take(&mut ours, rules(5, "1")).unwrap();
     let is_valid = |user| ours.state.auth().require_user(&login(user)).is_ok();
-    assert_eq!(["same", "changed", "gone"].map(is_valid), [true, false, false]);
+    assert_eq!(
+        ["same", "changed", "gone"].map(is_valid),
+        [true, false, false]
+    );
     assert_eq!(ours.state.auth().password_hash("changed"), Some(&b"2"[..]));
 }

@@ -71,8 +71,15 @@ async fn a_planned_cluster_is_secured_by_a_file_that_can_be_applied_again() {
     assert!(fail(&mut by("ops", "auth apply roles.toml --prune"), 1).contains("would lose"));
     assert_eq!(succeed(&mut by("ops", "auth apply roles.toml")), "");
 
-    let status = json_lines(&succeed(&mut by("root", "status --json")));
-    let leader = status.iter().find(|it| it["role"] == "leader").unwrap();
+    let mut leader = None;
+    eventually(async || {
+        let status = by("root", "status --json").output().unwrap().stdout;
+        let mut rows = json_lines(str::from_utf8(&status).unwrap()).into_iter();
+        leader = rows.find(|it| it["role"] == "leader");
+        leader.is_some()
+    })
+    .await;
+    let leader = leader.unwrap();
     drop(
         nodes.remove(
             leader["name"].as_str().unwrap()[1..]
