@@ -48,7 +48,7 @@ Reads without `consistent` do not ask the store, though Consul's do. Traefik rea
 
 ## Keys
 
-A scope of keys is followed like one of services, with the same handling of permissions. Keys are not saved, because values may be secrets, and the file is rewritten whole up to once a second. A list of a wider prefix is refused, and not filtered as Consul's ACLs would: a part of the answer would pass for all of it.
+A scope of keys is followed like one of services, with the same handling of permissions. Keys are not saved, because values may be secrets, and the file is rewritten whole up to once a second. A list of a wider prefix is refused, and not filtered as Consul's ACLs would: a part of the answer would pass for all of it. [A prefix's size has a limit](bugs/discovery/consul-keys-and-headers.md).
 
 ## Beside Consul 1.7.3
 

@@ -68,6 +68,7 @@ pub enum Unanswerable {
     TooOld,
     Denied,
     NotFollowed,
+    TooLarge,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -312,9 +313,9 @@ impl Freshness {
 }
 
 impl Unanswerable {
-    /// Whether the resolver's settings or permissions must change before it can answer.
+    /// Whether the resolver's settings, its permissions or the data must change before it can answer.
     pub fn is_refusal(self) -> bool {
-        matches!(self, Self::Denied | Self::NotFollowed)
+        matches!(self, Self::Denied | Self::NotFollowed | Self::TooLarge)
     }
 
     pub fn message(self) -> &'static str {
@@ -323,6 +324,9 @@ impl Unanswerable {
             Self::TooOld => "the resolver's copy is older than --max-age",
             Self::Denied => "the resolver's user may not read this",
             Self::NotFollowed => "the resolver does not follow this name",
+            Self::TooLarge => {
+                "this --consul-kv prefix has over 32 MiB; delete keys, or name narrower prefixes"
+            }
         }
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout_at};
 use crate::{
     directory::{Directory, Snapshot, Unanswerable},
     history::{Backlog, range_of},
-    keys::KeyCopy,
+    keys::{self, KeyCopy},
     leaders,
     list::{BadRecords, Entries, Lists},
     scope::{Kind, Scope},
@@ -28,6 +28,8 @@ const BATCH_TIME: Duration = Duration::from_millis(20);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
 /// Each try with a wrong password costs a node a password hash.
 const RETRY_AFTER_REJECTION: Duration = Duration::from_secs(3);
+/// The pause before a prefix that was too large is measured again doubles up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Follows the scope at `index` in the directory, through any outage or refusal.
 pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hold: Duration) {
@@ -59,7 +61,7 @@ pub async fn follow(client: Client, directory: Arc<Directory>, index: usize, hol
     loop {
         let may_list = allowed.first() == wanted.first();
         if !may_list {
-            follower.show_denial();
+            follower.refuse(Unanswerable::Denied);
         }
         let permitted = tokio::select! {
             Err(error) = follower.follow(&allowed), if may_list => {
@@ -97,9 +99,24 @@ struct Follower<'a> {
 }
 
 impl Follower<'_> {
-    /// Publishes only revisions that every prefix has reached. After an error, the last snapshot
-    /// stays, and grows old.
+    /// After an error, the last snapshot stays, and grows old.
     async fn follow(&mut self, prefixes: &[String]) -> Result<Infallible> {
+        let (prefix, mut pause) = (&prefixes[0], RETRY_AFTER_REJECTION);
+        loop {
+            if self.scope.kind() != Kind::Keys || keys::fit(self.client, range_of(prefix)).await? {
+                self.follow_until_too_large(prefixes).await?;
+                pause = RETRY_AFTER_REJECTION;
+            }
+            self.refuse(Unanswerable::TooLarge);
+            self.has_logged_failure = true;
+            tracing::warn!(?prefix, "{}", Unanswerable::TooLarge.message());
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// Publishes only revisions that every prefix has reached.
+    async fn follow_until_too_large(&mut self, prefixes: &[String]) -> Result<()> {
         let ranges: Vec<_> = prefixes.iter().map(|prefix| range_of(prefix)).collect();
         let client = self.client.sharing_watches();
         let (mut mirror, copies) = Mirror::start(&client, &ranges, || {}).await?;
@@ -116,6 +133,9 @@ impl Follower<'_> {
                     timeout_at(batch_end, mirror.step(|| self.copies(prefixes))).await
             {
                 self.take(update?, &mirror, prefixes).await;
+            }
+            if self.keys.is_too_large() {
+                return Ok(());
             }
             let reached = (0..ranges.len()).map(|place| mirror.revision(place)).min();
             let reached = reached.expect("a prefix is followed");
@@ -236,11 +256,10 @@ impl Follower<'_> {
         self.directory.publish(self.index, Ok(snapshot));
     }
 
-    fn show_denial(&mut self) {
+    fn refuse(&mut self, reason: Unanswerable) {
         self.services.clear();
         self.keys = KeyCopy::default();
-        self.directory
-            .publish(self.index, Err(Unanswerable::Denied));
+        self.directory.publish(self.index, Err(reason));
     }
 
     /// Returns the prefixes to follow next: at once if they have changed, and otherwise after a pause.

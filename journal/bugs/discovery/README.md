@@ -6,6 +6,7 @@ Written by `scripts/index-journal.py`.
 |---|---|---|
 | [An outage of the store just after a restart doubled `fleet`'s baseline](baseline-doubled-by-an-outage.md) | From format 6 the history also records how far the lease clock is behind the date, whenever that changes by 2 s or more | current |
 | [Health checks misjudged services or left processes, and a reload killed workers](checks-and-commands-misjudged.md) | Only an HTTP check's status counts, and SIGHUP goes to the first process | current |
+| [Consul's keys had no limit, and its API changed the resolver's other answers](consul-keys-and-headers.md) | A prefix of over 32 MiB is refused, readiness does not wait for keys, and only Consul's listener spells headers in title case | current |
 | [HAProxy, Envoy, unbound and templates got something else than was meant](consumers-got-something-else.md) | Ambiguous election prefixes are refused, among other fixes | current |
 | [A cut longer than `--hold` emptied a live service's list](cut-emptied-a-list.md) | Dates still say who vanished together | current |
 | [A resolver whose user was deleted kept its lists](deleted-user-kept-its-lists.md) | A login that shows the user's former token learns that the user is gone | current |

@@ -14,11 +14,6 @@ use crate::{
     web::Reply,
 };
 
-/// The most that the keys and values of one answer may have.
-const MAX_ANSWER_BYTES: usize = 32 << 20;
-/// About what an entry's field names and numbers take.
-const ENTRY_BYTES: usize = 100;
-
 #[derive(Serialize)]
 #[serde(rename_all = "PascalCase")]
 struct Entry<'a> {
@@ -77,14 +72,6 @@ pub fn body(parts: &[Part], asked: &Keys) -> Reply {
             }
         }
         found.dedup_by_key(|(name, _)| *name);
-    }
-    let size_of = |(name, entry): &(&str, &KeyValue)| match asked.only_names {
-        true => name.len(),
-        false => name.len() + entry.value.len() + ENTRY_BYTES,
-    };
-    if found.iter().map(size_of).sum::<usize>() > MAX_ANSWER_BYTES {
-        let message = "these keys and values have over 32 MiB; ask for a longer prefix";
-        return Reply::error(StatusCode::BAD_REQUEST, message);
     }
     if asked.only_names {
         let names: Vec<_> = found.iter().map(|(name, _)| name).collect();

@@ -39,6 +39,7 @@ pub struct Consul {
 
 impl Handler for Consul {
     const FLAG: &str = "--consul-http";
+    const HAS_TITLE_CASE: bool = true;
 
     async fn get(&self, path: &str, query: &str) -> Reply {
         let reply = match self.read_request(path, query) {

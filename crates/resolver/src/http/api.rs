@@ -13,6 +13,7 @@ use super::request::{Request, Resource};
 use crate::{
     directory::{Directory, Found, Selection},
     list::{Filter, Instance},
+    scope::Kind,
     web::Reply,
 };
 
@@ -142,7 +143,8 @@ impl Selection {
     }
 }
 
-/// The resolver is ready when some scope can be answered for, and every other is denied.
+/// The resolver is ready when some scope can be answered for, and every other is denied. Keys are
+/// not saved, so waiting for them would keep the saved lists from their clients in an outage.
 fn status(directory: &Directory, now: Instant) -> Reply {
     let (mut scopes, mut has_answers, mut lacks_data) = (Vec::new(), false, false);
     for (scope, section) in directory.sections() {
@@ -165,7 +167,7 @@ fn status(directory: &Directory, now: Instant) -> Reply {
                 }));
             }
             Err(reason) => {
-                lacks_data |= !reason.is_refusal();
+                lacks_data |= !reason.is_refusal() && scope.kind() != Kind::Keys;
                 scopes.push(json!({ "prefix": scope.prefixes()[0], "error": reason.message() }));
             }
         }

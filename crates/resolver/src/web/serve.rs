@@ -39,6 +39,8 @@ const SMALL_BODY_BYTES: usize = 16 << 10;
 pub trait Handler: Send + Sync + 'static {
     /// The flag that gives its address.
     const FLAG: &str = "--http";
+    /// Whether headers are spelt `Content-Type`, for scripts that search for them as text.
+    const HAS_TITLE_CASE: bool = false;
 
     fn get(&self, path: &str, query: &str) -> impl Future<Output = Reply> + Send;
 }
@@ -80,7 +82,7 @@ impl<H: Handler> Server<H> {
             async move { Ok::<_, Infallible>(server.response_for(server.reply_to(&head).await)) }
         });
         http1::Builder::new()
-            .title_case_headers(true)
+            .title_case_headers(H::HAS_TITLE_CASE)
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_TIMEOUT)
             .max_buf_size(MAX_HEAD_BYTES)

@@ -227,6 +227,62 @@ async fn kv_has_only_the_named_prefixes_that_the_user_may_read() {
     assert_eq!(waiter.join().unwrap().status, 403);
 }
 
+#[tokio::test]
+async fn a_prefix_past_its_limit_is_refused_until_it_has_shrunk() {
+    let cluster = TestCluster::start(1).await;
+    put_all(&cluster, &[("big/a", "x"), ("small/a", "y")]).await;
+    let flags = ["--consul-kv=big/", "--consul-kv=small/"];
+    let (resolver, at) = Consul::start(&cluster, &flags);
+    let client = cluster.client();
+    let put = async |n: u32| client.put(format!("big/{n}"), vec![0; 1 << 20]).await;
+    // A value that is replaced no longer counts.
+    for n in (0..31).chain([0, 0]) {
+        put(n).await.unwrap();
+    }
+    let within = at.get("kv/big/a?raw&consistent");
+    assert_eq!(within.body, "x");
+
+    let waiter = at.wait_after(within.index, "kv/big/a?raw");
+    put(31).await.unwrap();
+    let refused = waiter.join().unwrap();
+    assert_eq!(refused.status, 403);
+    assert!(refused.body["error"].as_str().unwrap().contains("32 MiB"));
+    drop(resolver);
+    let (_resolver, _) = at.start_again(&cluster, &flags);
+    assert_eq!(at.get("kv/big/?keys").body, refused.body);
+    assert_eq!(at.get("kv/small/a?raw").body, "y");
+
+    cluster.run(&["del", "big/31"]);
+    eventually(async || at.get("kv/big/a?raw").body == "x").await;
+    assert!(at.get("kv/big/a").index > within.index);
+}
+
+#[tokio::test]
+async fn a_resolver_with_saved_lists_is_ready_without_its_keys() {
+    let mut cluster = TestCluster::start(1).await;
+    cluster.run(&["put", "/services/api/1", "127.0.0.2:80"]);
+    let flags = ["--consul-kv=app/", "--consul-http=127.0.0.1:0"];
+    let (resolver, _) = start(&cluster, &flags);
+    let saved = ["127.0.0.2", "/elections/"];
+    eventually(async || saved.iter().all(|it| saved_state(&cluster).contains(it))).await;
+    drop(resolver);
+    cluster.kill(0).unwrap();
+    let (_resolver, at) = start(&cluster, &flags);
+    let (code, status) = at.get("status");
+    assert_eq!(code, 200, "{status}");
+    assert!(status["following"][2]["error"].is_string(), "{status}");
+}
+
+#[tokio::test]
+async fn headers_are_spelt_as_in_consul_only_on_its_listener() {
+    let cluster = TestCluster::start(1).await;
+    let (_resolver, at) = start(&cluster, &["--consul-http=127.0.0.1:0"]);
+    let head = |url: String| stdout_of(curl(&url).arg("--head"));
+    let consul = at.consul_http.unwrap();
+    assert!(head(format!("http://{consul}/v1/catalog/services")).contains("X-Consul-Index: "));
+    assert!(head(format!("http://{}/v1/services", at.http)).contains("tidewater-age: "));
+}
+
 #[test]
 fn a_prefix_that_is_the_whole_store_or_overlaps_another_is_refused() {
     let cluster = TestCluster::stopped(spec(1));

@@ -138,6 +138,9 @@ async fn they_follow_changes_through_a_killed_leader_and_a_power_cut() {
     cluster.cut_power(&running).unwrap();
     drop((blue, green, resolver));
     let _resolver = consul.start_again(&cluster, &FLAGS);
+    // The programs may not have asked again yet.
+    let saved = consul.get("health/service/api?passing");
+    assert_eq!(saved.each("/Service/ID"), ["blue", "green"]);
     assert_eq!(seen(), before_cut);
     cluster.start_all().await;
     eventually(async || {
