@@ -1,7 +1,10 @@
 //! The copy of a prefix whose keys are served as they are.
 
 use bytes::Bytes;
-use tidewater_client::{Client, Event, EventType, KeyRange, KeyValue, Result, Revision, mirror};
+use tidewater_client::{
+    Client, Event, EventType, KeyRange, KeyValue, Result, Revision, mirror,
+    wire::{Method, pb},
+};
 
 use crate::list::{Changes, Entries};
 
@@ -9,6 +12,9 @@ use crate::list::{Changes, Entries};
 const MAX_BYTES: usize = 32 << 20;
 /// About what an entry takes besides its key and value.
 const ENTRY_BYTES: usize = 200;
+const LEAST_PAGE_KEYS: i64 = 8;
+const MOST_PAGE_KEYS: i64 = 128;
+const SMALL_PAGE_BYTES: usize = 1 << 20;
 
 /// A copy shares the original's memory.
 pub type Keys = imbl::OrdMap<Bytes, KeyValue>;
@@ -51,15 +57,30 @@ impl KeyCopy {
     }
 }
 
-/// Whether a copy of the range would be within the limit. It keeps one page at a time.
+/// Whether a copy of the range would be within the limit. A scan's first page alone may be far
+/// past it, so these pages grow only while they are small.
 pub async fn fit(client: &Client, range: KeyRange) -> Result<bool> {
-    let (mut scan, mut bytes) = (client.scan(range, None), 0);
-    while bytes <= MAX_BYTES
-        && let Some(page) = scan.next_page().await?
-    {
-        bytes += page.entries.iter().map(size_of).sum::<usize>();
+    let (key, range_end) = range.into_wire();
+    let mut request = pb::RangeRequest {
+        key,
+        range_end,
+        limit: LEAST_PAGE_KEYS,
+        ..Default::default()
+    };
+    let mut total = 0;
+    loop {
+        let page: pb::RangeResponse = client.read(Method::Range, &request).await?;
+        let bytes: usize = page.kvs.iter().map(size_of).sum();
+        total += bytes;
+        let Some(last) = page.kvs.last().filter(|_| page.more && total <= MAX_BYTES) else {
+            return Ok(total <= MAX_BYTES);
+        };
+        request.key = [&last.key[..], &[0]].concat().into();
+        request.limit = match bytes < SMALL_PAGE_BYTES {
+            true => MOST_PAGE_KEYS.min(request.limit * 2),
+            false => LEAST_PAGE_KEYS,
+        };
     }
-    Ok(bytes <= MAX_BYTES)
 }
 
 fn size_of(entry: &KeyValue) -> usize {

@@ -12,6 +12,8 @@ The limit of 32 MiB is now the prefix's, which bounds an answer too. Past it the
 
 A listing is read whole, so the prefix is first measured page by page. That reads a prefix twice at the start. One that is too large is measured again after a pause that doubles from 3 s to a minute. A view that lists again after a compaction does not measure first, and may hold more for that moment.
 
+With 300 values of 1 MB under the prefix, a resolver's peak memory was 344 MiB without the limit, in one run of a build with assertions. Measuring with the library's scan made that worse, at 563 to 589 MiB, since its first page has 500 keys. Pages now start at 8 keys, and grow to 128 only while they are small. The peak is 61 MiB for a resolver that starts then, and 91 MiB for one that saw the prefix grow.
+
 **Test.** `a_prefix_past_its_limit_is_refused_until_it_has_shrunk`.
 
 ## A resolver with saved lists said that it was not ready
