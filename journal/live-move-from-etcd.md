@@ -66,6 +66,37 @@ change. A position file is accepted if it names the first cluster of the line.
 
 Giving the cluster etcd's own id would also have kept Python's sessions. But that id is how members that were given different files refuse each other.
 
+## Comparing the contents
+
+The first comparison read both sides with the library's scan, at one revision. **At 2 GB it cost 3,660 sessions of 10,000, on etcd.**
+For each page etcd counts all that is left of the range, which took half a second, and its writes wait meanwhile.
+
+| Change, each on top of the last | Time | Sessions lost |
+|---|---|---|
+| Pages of 32 MiB, with a range that has no end | 119 s | 3,660 |
+| Pages of 2 MiB, whose end the cluster names, each at the cluster's revision of the moment | 98 s | 756 |
+| After each page, rest for as long as etcd took | 170 s, with the other checks | 0 |
+
+Each is one run, with every process on three busy cores, so the last row shows no margin. etcd's `HashKV` was not tried. It covers
+history in etcd's own encoding, and would name no key. The seal still has etcd count its keys once, which is about half a second of the pause
+at two million. Nothing else would show a deletion that a watch lost after the comparison.
+
 ## Figures
 
-`go -C tests/go test ./move -v -run LargeMove -keys 2000000` measures the pause.
+`go -C tests/go test ./move -v -run LargeMove -keys 2000000 -members 1` measures the pause. It used etcd 3.7.5, mutual TLS, users, values
+of 1 KiB, and 10,000 sessions of 8 s on 500 stock clients. The switch was SIGKILL and a change of the balancer's target. Both
+stores, the balancer and the clients shared three cores of a heavily overloaded machine, with data in memory. Each row is one run.
+
+| Keys | Members on each side | From the fence to the opening | Longest gap between a client's writes | Sessions lost |
+|---|---|---|---|---|
+| 20,000 | 3 | 0.21 s | 0.65 s | 0 |
+| 2,000,000 | 1 | 1.30 s | 1.56 s | 0 |
+
+In the larger run the snapshot took 28 s, and the import and start 14 s. **Before the fence, one gap was 2.5 s,** during the
+checks. Whether they or the machine caused it is not known. Two runs with three members at that size ended before their cut-over,
+with the first comparison in one and perhaps lost sessions in the other. That size needs more cores.
+
+`tests/kubernetes/run move 50 1000 2` moved Kubernetes 1.34 while it started pods, with its API servers running. No store took writes for
+0.32 s. Two writes to the API failed, and the slowest took 2.4 s. No acknowledged write, pod or event of a watch was lost.
+
+The other tests in `tests/go/move` also passed once against etcd 3.5.37.

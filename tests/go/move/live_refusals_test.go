@@ -143,6 +143,19 @@ func TestAnInterruptedMoveCanBeAbandonedOrRepeated(t *testing.T) {
 	require.Zero(t, must(client.Get(ctx, "/refused")).Count)
 }
 
+func TestACutOverThatCannotSealLetsEtcdGoOn(t *testing.T) {
+	t.Parallel()
+	ctx, m := t.Context(), startEtcd(t, 1, false)
+	client, switched := m.dial(""), filepath.Join(t.TempDir(), "switched")
+	churn(ctx, client, 1)
+	m.tidewater.Nodes()[0].SetFlag("--quota-backend-bytes", "40000")
+	m.found(m.snapshot())
+	m.refuses("--quota-backend-bytes. etcd takes writes again", "cut-over", "--switch", "touch "+switched)
+	require.NoFileExists(t, switched)
+	must(client.Put(ctx, "/still", "writable"))
+	m.refuses("exceed this cluster's quota", "follow")
+}
+
 func TestAMoveGoesOnAfterSomeoneLiftsEtcdsAlarm(t *testing.T) {
 	t.Parallel()
 	ctx, m := t.Context(), startEtcd(t, 1, false)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAFleetMovesInFromALiveEtcdAndBack(t *testing.T) {
+	t.Parallel()
 	m := startEtcd(t, 3, true)
 	root, tasks, writers := m.dial(m.etcd.login), new(sync.WaitGroup), new(sync.WaitGroup)
 	defer tasks.Wait()
