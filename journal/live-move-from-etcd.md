@@ -99,4 +99,7 @@ with the first comparison in one and perhaps lost sessions in the other. That si
 `tests/kubernetes/run move 50 1000 2` moved Kubernetes 1.34 while it started pods, with its API servers running. No store took writes for
 0.32 s. Two writes to the API failed, and the slowest took 2.4 s. No acknowledged write, pod or event of a watch was lost.
 
+**A stock client with a password can lose its watches in etcd's own failover.** It logs in again for each new stream, and takes "leader changed"
+as final. That failed the fleet's test in three runs of five, before the cut-over. Those clients now avoid the member of etcd's that is killed.
+
 The other tests in `tests/go/move` also passed once against etcd 3.5.37.

@@ -88,10 +88,17 @@ func (m *liveMove) balance(index int) string {
 }
 
 // dial is a stock client behind the balancer. It logs in as store.dial does.
+//
+// One with a password leaves out the first of several members, which is the one of etcd's that tests kill. It would
+// log in again for its watches during etcd's election, and etcd's "leader changed" then ends them, with or without a move.
 func (m *liveMove) dial(login string) *clientv3.Client {
 	user, password, _ := strings.Cut(login, ":")
+	endpoints := m.balanced
+	if login != "" && len(endpoints) > 1 {
+		endpoints = endpoints[1:]
+	}
 	client := must(clientv3.New(clientv3.Config{
-		Endpoints: m.balanced, TLS: cluster.TLS(m.etcd.Endpoints()[0]), Logger: zap.NewNop(),
+		Endpoints: endpoints, TLS: cluster.TLS(m.etcd.Endpoints()[0]), Logger: zap.NewNop(),
 		Username: user, Password: password, DialTimeout: patience,
 	}))
 	m.t.Cleanup(func() { client.Close() })
@@ -237,4 +244,16 @@ func (m *liveMove) awaitCopy(etcd, follower *clientv3.Client) {
 		reply, err := follower.Get(m.t.Context(), "/app/marker")
 		return err == nil && reply.Count == 1 && reply.Kvs[0].ModRevision == revision
 	})
+}
+
+// leadFromFirst makes etcd's first member its leader, and returns it.
+func (m *liveMove) leadFromFirst(root *clientv3.Client) *cluster.Node {
+	ctx, first := m.t.Context(), m.etcd.Nodes()[0]
+	id := must(root.Status(ctx, first.ClientURL)).Header.MemberId
+	eventually(m.t, "etcd's first member leads", func() bool {
+		_, _ = root.MoveLeader(ctx, id) // Only the leader accepts it, and each call goes to the next member.
+		status, err := root.Status(ctx, first.ClientURL)
+		return err == nil && status.Leader == id
+	})
+	return first
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"tidewater/tests/internal/cluster"
 )
 
 func TestAFleetMovesInFromALiveEtcdAndBack(t *testing.T) {
@@ -51,8 +53,7 @@ func TestAFleetMovesInFromALiveEtcdAndBack(t *testing.T) {
 	must(root.Compact(ctx, first-1))
 	must(root.UserAdd(ctx, "late", "comer"))
 	must(root.UserGrantRole(ctx, "late", "apps"))
-	for _, side := range []*store{m.etcd, m.tidewater} {
-		leader := must(side.Leader(ctx))
+	for _, leader := range []*cluster.Node{m.leadFromFirst(root), must(m.tidewater.Leader(ctx))} {
 		leader.Kill()
 		m.awaitCopy(root, copied)
 		require.NoError(t, leader.Start())
