@@ -14,8 +14,8 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
+// It runs alone: beside other tests on a few cores, three members of etcd time out by themselves.
 func TestAFleetMovesInFromALiveEtcdAndBack(t *testing.T) {
-	t.Parallel()
 	m := startEtcd(t, 3, true)
 	root, tasks, writers := m.dial(m.etcd.login), new(sync.WaitGroup), new(sync.WaitGroup)
 	defer tasks.Wait()
