@@ -54,7 +54,7 @@ A scope of keys is followed like one of services, with the same handling of perm
 
 51 requests went to both, with the same data. Apart from indexes, and fields that are left out (mesh, tagged addresses, check definitions), 35 answers were equal. Seven differed only in the order of tags, or `{}` for `null` metadata. Six were errors in both. `stale` with `consistent` is an error there, and consistent here. Consul ignores case in tags and service names. Tags now do too. Names do not, so that whoever registers `API` cannot take the traffic of `api`.
 
-A further check had nine clients choose one of three resolvers at random for each blocking query, under writes, while resolvers were paused and killed and the leader was killed. In 3,000 answers over two runs no index fell, no content went back, and no `consistent` read missed a write.
+A further check had nine clients choose one of three resolvers at random for each blocking query, under writes, while resolvers were paused and killed and the leader was killed. In 3,000 answers over two runs no index fell, no content went back, and no `consistent` read missed a write. In a third run, one of 1,553 answers lacked an instance that the one before had. It was for `health/state/any`, no index fell, and every client ended with the right list. The likely cause, from the code and not from a trace: a resolver with two `--service` scopes gives the index of the slower one with the contents of both, so another resolver can have a higher index and less. That is left as it is.
 
 Debian's Prometheus has no `consul_sd_configs`, so CI takes conda-forge's. The test of the three programs first expected an unchanged list through the power cut. But the two leases end one after the other, and one of two is no majority, so the list has one instance until the second ends. That is the hold's rule, and the test now demands that no list is ever empty.
 
