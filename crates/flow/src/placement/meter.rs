@@ -101,11 +101,13 @@ impl Meter {
 
     fn judge(&mut self, now: Instant, is_stopped: bool) -> Fitness {
         let loss = self.lost / self.witnesses.max(f64::from(FEW));
-        self.lossy_since = (loss > SICK_LOSS).then(|| self.lossy_since.unwrap_or(now));
+        let is_strained = loss > SICK_LOSS / 2.0;
+        self.lossy_since = is_strained.then(|| self.lossy_since.unwrap_or(now));
         // One event for all its clients can cost each a packet, which they show with their next renewals. And
         // if every node is about to say the same, the others have said by then that they are strained.
         let outlasts_renewals = Tuning::DEFAULT.longest_hold + Tuning::DEFAULT.patience;
-        let is_lossy = (self.lossy_since).is_some_and(|since| now >= since + outlasts_renewals);
+        let is_lossy = loss > SICK_LOSS
+            && (self.lossy_since).is_some_and(|since| now >= since + outlasts_renewals);
         if is_stopped && !self.was_stopped {
             let has_relapsed = (self.rests_until).is_some_and(|until| now < until + self.rest);
             self.rest = match has_relapsed {
@@ -117,7 +119,7 @@ impl Meter {
             self.rests_until = self.rests_until.filter(|&until| now >= until);
         }
         self.was_stopped = is_stopped;
-        if loss > SICK_LOSS / 2.0 {
+        if is_strained {
             self.strained_until = now + SETTLED;
         }
         if is_lossy || self.rests_until.is_some_and(|until| now < until) {
