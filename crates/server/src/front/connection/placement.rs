@@ -146,7 +146,9 @@ impl Connection {
     /// where it did. A refusal alone would not do: the client gives every node that has greeted it a turn
     /// at each call, so the slowest would set its pace. It dials again, and waits for that greeting.
     pub fn sends_back(&self) -> bool {
-        let does = self.rotates() && self.refuses(true);
+        // Among nodes that are all full, its new handshake would only add to the load.
+        let is_slow = || !self.shard.server.placing.deference().is_zero();
+        let does = self.rotates() && is_slow() && self.refuses(true);
         // A session that renews here may have lost that node.
         if does && self.outbox.streams_of_renewals.get() == 0 {
             self.wind_down();
