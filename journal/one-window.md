@@ -2,6 +2,8 @@
 
 > Area: overload. Status: current. Result: A client waits before its handshake, in one line, and the window is back 3 s after a shortage, not 18.
 
+[Slow nodes](slow-nodes.md) has since replaced the late greeting, and apply's part in the window.
+
 ## The problem
 
 [On separate machines](the-restart-after-riding-and-the-budget.md) a burst left the links idle for 10 to 15 s while thousands waited at each voter.

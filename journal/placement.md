@@ -2,6 +2,8 @@
 
 > Area: overload. Status: current. Result: Lines follow each node's pace, from one budget. A sick node stops by permit, but a link that collapses still costs stock clients' sessions.
 
+[Slow nodes](slow-nodes.md) has since replaced the shares by delay, and the leader's smaller share.
+
 ## The problem
 
 With two voters silent, [one survivor kept a line of 1,200 to 2,600](the-restart-after-riding-and-the-budget.md) for 20 s while two had none. Voters never compared

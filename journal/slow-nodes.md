@@ -19,7 +19,7 @@
 | Shares of the sessions by delay, with the leader's link three times | Equal shares among the nodes that are not slow. A slow node sheds sessions only above 100 ms from its own shards and link |
 | A late apply shrank the window | It holds it to its usual size. Write credit already limits what reaches apply |
 | A client of etcd's that had begun elsewhere got a slow node's first slots | The slow node ends its connection, and defers the next |
-| Sick after 0.5 s of losses | After 4 s, which outlasts one round of renewals |
+| Sick after 0.5 s of losses | After 4 s, which outlasts a round of renewals, unless clients lose three packets each. With 4 s for all, a small fleet on lengthened leases renewed too rarely to show it |
 
 Nobody defers once the quick nodes have 1.4 times the mean of sessions. In the rule's test of 60 nodes, 24 of them slow, that holds the fullest under 9,500 of 400,000.
 
@@ -32,15 +32,17 @@ Single runs of [the benchmark](saturation-benchmark.md) on 4 cores of a very bus
 | `starved-blip:etcd` | Ready p50; p99 | 0.79; 2.9 s | 0.66; 1.8 s |
 | `starved-blip:module` | The same | 0.115; 0.85 s | 0.09; 0.52 s |
 | `starved-dark:etcd` | Ready p99 | Never: 76 were not ready | Never in the first build, with 31 sessions lost; then 9.1 and 5.9 s |
-| `starved-burst:etcd` | Not ready after 45 s; sessions lost | 349; 0 | 0; 4. Then 151; **172**. Then 6; 15. BURST |
+| `starved-burst:etcd` | Not ready after 45 s; sessions lost | 349; 0 | 0; 4. Then 151; **172**. Then 6; 15. Then 46; 5 |
 | `load-x1`; `load-x4` | Goodput | 82 to 85; 61 to 69, [earlier](past-saturation-with-one-window.md) | 84; 77.5, with the drill's new budget too |
 | `weak-three:etcd`; `weak-all:etcd` | Sessions lost | 102 to 135; 26 to 145, earlier | 145 and 128; 142 |
 | `weak-three:module` | Ready p99 | 0.61 to 1.05 s, earlier | 1.26 s |
 
-The bursts filled the benchmark's cores, and the control had an election too. The run that lost 172 lost nearly all in its first 11 s, around an election. In those three builds, any node
-with a long line ended begun clients' connections, and such clients gave their slots back as early as sessions do. Both added load to full nodes, and were narrowed. They were not tried apart.
+**The burst is not cured, and each new build lost sessions where the control's one run lost none.** All five had an election, and the benchmark's cores were nearly full. The run that lost 172 lost
+most in its first 11 s. In the first three builds any node with a long line ended begun clients' connections, which added handshakes to full nodes. Now only a slow one does.
+The fourth also had [a patch](patches/only-sessions-free-slots-early.patch) by which only sessions give their slots back early. It showed no clear gain, and the model failed with it at a doubled `packets_per_loss`.
 
-SEARCH
+**The search** ran seeds 1 to 7, on builds just before the last changes to when a node is sick and whom it sends back. Six settled within 0 to 14 s. **Seed 2 did not:** all were ready 3 s after its losses ended,
+and no line stood, but three nodes with 1.7 times the mean were evening their sessions out when the run ended. With silent replicas etcd's client lost 189 and 183 sessions, as before, and 2 in seed 4.
 
 ## What failed
 

@@ -1,6 +1,6 @@
 # Counting the tuned numbers of `flow`
 
-> Area: overload. Status: current. Result: `flow` has COUNT, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
+> Area: overload. Status: current. Result: `flow` has HEAD 105, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
 
 ## The method
 
@@ -32,6 +32,8 @@ print(total)
 | The 50 ms for which a queue must stand | It is the three waits, a tick apart, so now 60 ms |
 | The eighth by which an upload gets on | Readers had the same rule, written twice |
 | The 250 ms of a prompt reader | It is the time of a reply that is not held up |
+
+That made 101. Pacing a fan-out and other work beside this have brought the rest.
 
 ## Why not more
 

@@ -84,8 +84,8 @@ struct Slot<T> {
     client: T,
     since: Instant,
     has_called: bool,
-    /// It only resumes here what it began elsewhere. That is one round of calls, so it needs no time to
-    /// think of the next. Waiting for that would make a dead node's sessions hold up newcomers on an idle one.
+    /// It only goes on here with what it began elsewhere, so it is given no time to think of its next call.
+    /// Waiting for that would make a dead node's sessions hold up newcomers on an idle one.
     has_begun: bool,
     /// Counts ticks, not time: a shard that is late has not read what its clients sent.
     quiet: Duration,

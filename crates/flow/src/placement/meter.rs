@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::{FEW, Fitness, REST, Reading, SETTLED};
-use crate::{Gauges, Tuning};
+use super::{FEW, Fitness, REST, Reading, SETTLED, SHORT_WAIT};
+use crate::{Gauges, Tuning, renewals::strain::LEAST_SIGNS};
 
 /// A node is sick if it repeats this part of its packets to the average live client, and strained from
 /// half of that.
@@ -44,7 +44,10 @@ pub struct Meter {
     /// The clients whose losses were noted, and the sum of the parts that they lost. Both fade.
     witnesses: f64,
     lost: f64,
+    /// The same, of those that lost more than one burst would cost them.
+    lost_often: f64,
     lossy_since: Option<Instant>,
+    often_since: Option<Instant>,
     /// Links that are all nearly full lose packets in turns, and must not vouch for each other in between.
     strained_until: Instant,
     /// A stopped node has no clients to lose packets to, so it cannot tell when it is well again.
@@ -61,7 +64,9 @@ impl Meter {
             pace: 0.0,
             witnesses: 0.0,
             lost: 0.0,
+            lost_often: 0.0,
             lossy_since: None,
+            often_since: None,
             strained_until: now,
             rests_until: None,
             rest: REST,
@@ -73,7 +78,9 @@ impl Meter {
     /// one vote however much it is sent.
     pub fn note_packets(&mut self, sent: u32, resent: u32) {
         self.witnesses += 1.0;
-        self.lost += f64::from(resent.min(sent)) / f64::from(sent.max(1));
+        let part = f64::from(resent.min(sent)) / f64::from(sent.max(1));
+        self.lost += part;
+        self.lost_often += part * f64::from(resent >= LEAST_SIGNS);
     }
 
     pub fn read(&mut self, now: Instant, counts: Counts) -> Reading {
@@ -89,6 +96,7 @@ impl Meter {
         let kept = (f64::from(FEW) / self.witnesses).clamp(kept.min(lasting), lasting);
         self.witnesses *= kept;
         self.lost *= kept;
+        self.lost_often *= kept;
         Reading {
             sessions: counts.sessions,
             waiting: counts.waiting,
@@ -100,14 +108,18 @@ impl Meter {
     }
 
     fn judge(&mut self, now: Instant, is_stopped: bool) -> Fitness {
-        let loss = self.lost / self.witnesses.max(f64::from(FEW));
+        let [loss, often] =
+            [self.lost, self.lost_often].map(|it| it / self.witnesses.max(f64::from(FEW)));
         let is_strained = loss > SICK_LOSS / 2.0;
-        self.lossy_since = is_strained.then(|| self.lossy_since.unwrap_or(now));
-        // One event for all its clients can cost each a packet, which they show with their next renewals. And
-        // if every node is about to say the same, the others have said by then that they are strained.
+        let lasts = |since: &mut Option<Instant>, loss: f64, time: Duration| {
+            *since = (loss > SICK_LOSS).then(|| since.unwrap_or(now));
+            since.is_some_and(|since| now >= since + time)
+        };
+        // One event for all its clients can cost each a packet, which they show with their next renewals.
         let outlasts_renewals = Tuning::DEFAULT.longest_hold + Tuning::DEFAULT.patience;
-        let is_lossy = loss > SICK_LOSS
-            && (self.lossy_since).is_some_and(|since| now >= since + outlasts_renewals);
+        // If every node is about to say the same, the others have said by then that they are strained.
+        let is_lossy = lasts(&mut self.often_since, often, 2 * SHORT_WAIT)
+            | lasts(&mut self.lossy_since, loss, outlasts_renewals);
         if is_stopped && !self.was_stopped {
             let has_relapsed = (self.rests_until).is_some_and(|until| now < until + self.rest);
             self.rest = match has_relapsed {

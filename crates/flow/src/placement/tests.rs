@@ -389,7 +389,7 @@ fn a_node_is_sick_from_its_own_losses_and_not_from_one_clients() {
     let mut node = Measured(Meter::new(Instant::now()), Instant::now());
     node.0.note_packets(100_000, 100_000);
     assert_eq!(node.sick_steps(100, 1, true), 0);
-    assert!(node.sick_steps(45, 10, false) > 0);
+    assert!(node.sick_steps(10, 10, false) > 0);
     assert!(
         node.sick_steps(100, 0, false) < 15,
         "without a permit it does not rest"
@@ -397,22 +397,27 @@ fn a_node_is_sick_from_its_own_losses_and_not_from_one_clients() {
 }
 
 #[test]
-fn a_packet_that_every_client_loses_at_once_makes_no_node_sick() {
-    let mut node = Measured(Meter::new(Instant::now()), Instant::now());
+fn one_repeat_for_each_client_makes_a_node_sick_only_if_it_outlasts_a_round_of_renewals() {
+    let (mut meter, mut now) = (Meter::new(Instant::now()), Instant::now());
+    let mut is_ever_sick = |steps: u32, resent: u32| {
+        let sick_steps = (0..steps).filter(|_| {
+            now += STEP;
+            (0..10).for_each(|_| meter.note_packets(3, resent));
+            meter.read(now, Counts::default()).fitness == Fitness::Sick
+        });
+        sick_steps.count() > 0
+    };
     for _ in 0..10 {
-        // Each shows it with its next renewal.
-        assert_eq!(
-            node.sick_steps(27, 7, true) + node.sick_steps(23, 0, true),
-            0
-        );
+        assert!(!is_ever_sick(27, 1) && !is_ever_sick(23, 0));
     }
+    assert!(is_ever_sick(50, 1));
 }
 
 #[test]
 fn a_node_that_relapses_is_tried_ever_more_rarely() {
     let mut node = Measured(Meter::new(Instant::now()), Instant::now());
     let well_steps = 6000 - node.sick_steps(6000, 10, true);
-    assert!((200..280).contains(&well_steps), "{well_steps}");
+    assert!((20..40).contains(&well_steps), "{well_steps}");
 }
 
 fn plan(stance: Stance, others_serve: bool) -> (Plan, Placer, Instant) {

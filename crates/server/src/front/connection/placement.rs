@@ -149,8 +149,7 @@ impl Connection {
         // Among nodes that are all full, its new handshake would only add to the load.
         let is_slow = || !self.shard.server.placing.deference().is_zero();
         let does = self.rotates() && is_slow() && self.refuses(true);
-        // A session that renews here may have lost that node.
-        if does && self.outbox.streams_of_renewals.get() == 0 {
+        if does {
             self.wind_down();
         }
         does
@@ -165,7 +164,9 @@ impl Connection {
             let may_change_lines = self.client.get().is_some_and(|client| client.has_declared)
                 || self.start.has_polled()
                 || self.shard.plan.get().stance == Stance::Stopped;
-            if self.refuses(may_change_lines) || (self.start.has_begun() && self.sends_back()) {
+            if self.refuses(may_change_lines)
+                || (self.start.is_served_elsewhere() && self.sends_back())
+            {
                 return;
             }
         }

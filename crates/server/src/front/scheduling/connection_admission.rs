@@ -26,6 +26,7 @@ pub(crate) struct Start {
     /// The tasks that wait for admission. The connection is in line while there are any.
     waiters: Cell<usize>,
     has_begun: Cell<bool>,
+    has_renewed: Cell<bool>,
     /// A client checks health on the connection that it means to use, so a pause after that is no
     /// sign of a start elsewhere.
     has_checked_health: Cell<bool>,
@@ -55,6 +56,7 @@ impl Start {
             has_queued: Cell::new(false),
             waiters: Cell::new(0),
             has_begun: Cell::new(false),
+            has_renewed: Cell::new(false),
             has_checked_health: Cell::new(false),
             has_watched_health: Cell::new(false),
             has_polled: Cell::new(false),
@@ -190,6 +192,7 @@ impl Start {
     /// A client with a session is not new, whatever its connection is. It resumes its watches and
     /// its renewals together and either may arrive first, so calls that already wait move up too.
     pub fn note_renewal(&self) {
+        self.has_renewed.set(true);
         if self.has_begun.replace(true) {
             return;
         }
@@ -200,8 +203,9 @@ impl Start {
         }
     }
 
-    pub fn has_begun(&self) -> bool {
-        self.has_begun.get()
+    /// One that has renewed here may have lost the node where it began.
+    pub fn is_served_elsewhere(&self) -> bool {
+        self.has_begun.get() && !self.has_renewed.get()
     }
 
     pub fn note_health_check(&self) {
