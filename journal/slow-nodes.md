@@ -19,7 +19,7 @@
 | Shares of the sessions by delay, with the leader's link three times | Equal shares among the nodes that are not slow. A slow node sheds sessions only above 100 ms from its own shards and link |
 | A late apply shrank the window | It holds it to its usual size. Write credit already limits what reaches apply |
 | A client of etcd's that had begun elsewhere got a slow node's first slots | The slow node ends its connection, and defers the next |
-| Sick after 0.5 s of losses | After 4 s, which outlasts a round of renewals, unless clients lose three packets each. With 4 s for all, a small fleet on lengthened leases renewed too rarely to show it |
+| Sick after 0.5 s of losses | After 4 s, which outlasts a round of renewals, if the node has over 128 sessions. With 4 s for all, a small fleet on lengthened leases renewed too rarely to show it |
 
 Nobody defers once the quick nodes have 1.4 times the mean of sessions. In the rule's test of 60 nodes, 24 of them slow, that holds the fullest under 9,500 of 400,000.
 

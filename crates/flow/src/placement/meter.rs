@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::{FEW, Fitness, REST, Reading, SETTLED, SHORT_WAIT};
-use crate::{Gauges, Tuning, renewals::strain::LEAST_SIGNS};
+use crate::{Gauges, Tuning};
 
 /// A node is sick if it repeats this part of its packets to the average live client, and strained from
 /// half of that.
@@ -44,10 +44,7 @@ pub struct Meter {
     /// The clients whose losses were noted, and the sum of the parts that they lost. Both fade.
     witnesses: f64,
     lost: f64,
-    /// The same, of those that lost more than one burst would cost them.
-    lost_often: f64,
     lossy_since: Option<Instant>,
-    often_since: Option<Instant>,
     /// Links that are all nearly full lose packets in turns, and must not vouch for each other in between.
     strained_until: Instant,
     /// A stopped node has no clients to lose packets to, so it cannot tell when it is well again.
@@ -64,9 +61,7 @@ impl Meter {
             pace: 0.0,
             witnesses: 0.0,
             lost: 0.0,
-            lost_often: 0.0,
             lossy_since: None,
-            often_since: None,
             strained_until: now,
             rests_until: None,
             rest: REST,
@@ -78,9 +73,7 @@ impl Meter {
     /// one vote however much it is sent.
     pub fn note_packets(&mut self, sent: u32, resent: u32) {
         self.witnesses += 1.0;
-        let part = f64::from(resent.min(sent)) / f64::from(sent.max(1));
-        self.lost += part;
-        self.lost_often += part * f64::from(resent >= LEAST_SIGNS);
+        self.lost += f64::from(resent.min(sent)) / f64::from(sent.max(1));
     }
 
     pub fn read(&mut self, now: Instant, counts: Counts) -> Reading {
@@ -90,13 +83,12 @@ impl Meter {
         self.started = counts.started;
         self.pace = self.pace * kept + started as f64 * kept.sqrt() / memory.as_secs_f64();
 
-        let fitness = self.judge(now, counts.is_stopped);
+        let fitness = self.judge(now, counts);
         // A node with few clients must remember them for longer.
         let lasting = (-passed.div_duration_f64(SETTLED)).exp();
         let kept = (f64::from(FEW) / self.witnesses).clamp(kept.min(lasting), lasting);
         self.witnesses *= kept;
         self.lost *= kept;
-        self.lost_often *= kept;
         Reading {
             sessions: counts.sessions,
             waiting: counts.waiting,
@@ -107,19 +99,17 @@ impl Meter {
         }
     }
 
-    fn judge(&mut self, now: Instant, is_stopped: bool) -> Fitness {
-        let [loss, often] =
-            [self.lost, self.lost_often].map(|it| it / self.witnesses.max(f64::from(FEW)));
-        let is_strained = loss > SICK_LOSS / 2.0;
-        let lasts = |since: &mut Option<Instant>, loss: f64, time: Duration| {
-            *since = (loss > SICK_LOSS).then(|| since.unwrap_or(now));
-            since.is_some_and(|since| now >= since + time)
+    fn judge(&mut self, now: Instant, counts: Counts) -> Fitness {
+        let (tuning, is_stopped) = (Tuning::DEFAULT, counts.is_stopped);
+        let loss = self.lost / self.witnesses.max(f64::from(FEW));
+        self.lossy_since = (loss > SICK_LOSS).then(|| self.lossy_since.unwrap_or(now));
+        let lasts = match counts.sessions > tuning.early_deliveries {
+            // One event for so many can cost each a packet, which they show with their next renewals.
+            true => tuning.longest_hold + tuning.patience,
+            // If every node is about to say the same, the others have said by then that they are strained.
+            false => 2 * SHORT_WAIT,
         };
-        // One event for all its clients can cost each a packet, which they show with their next renewals.
-        let outlasts_renewals = Tuning::DEFAULT.longest_hold + Tuning::DEFAULT.patience;
-        // If every node is about to say the same, the others have said by then that they are strained.
-        let is_lossy = lasts(&mut self.often_since, often, 2 * SHORT_WAIT)
-            | lasts(&mut self.lossy_since, loss, outlasts_renewals);
+        let is_lossy = (self.lossy_since).is_some_and(|since| now >= since + lasts);
         if is_stopped && !self.was_stopped {
             let has_relapsed = (self.rests_until).is_some_and(|until| now < until + self.rest);
             self.rest = match has_relapsed {
@@ -131,7 +121,7 @@ impl Meter {
             self.rests_until = self.rests_until.filter(|&until| now >= until);
         }
         self.was_stopped = is_stopped;
-        if is_strained {
+        if loss > SICK_LOSS / 2.0 {
             self.strained_until = now + SETTLED;
         }
         if is_lossy || self.rests_until.is_some_and(|until| now < until) {

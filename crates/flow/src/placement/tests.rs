@@ -397,13 +397,17 @@ fn a_node_is_sick_from_its_own_losses_and_not_from_one_clients() {
 }
 
 #[test]
-fn one_repeat_for_each_client_makes_a_node_sick_only_if_it_outlasts_a_round_of_renewals() {
+fn losses_to_a_large_fleet_make_a_node_sick_only_if_they_outlast_a_round_of_renewals() {
     let (mut meter, mut now) = (Meter::new(Instant::now()), Instant::now());
     let mut is_ever_sick = |steps: u32, resent: u32| {
         let sick_steps = (0..steps).filter(|_| {
             now += STEP;
             (0..10).for_each(|_| meter.note_packets(3, resent));
-            meter.read(now, Counts::default()).fitness == Fitness::Sick
+            let counts = Counts {
+                sessions: 8000,
+                ..Counts::default()
+            };
+            meter.read(now, counts).fitness == Fitness::Sick
         });
         sick_steps.count() > 0
     };

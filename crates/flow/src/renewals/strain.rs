@@ -29,7 +29,7 @@ const STRAINED_ROUND: Duration = Duration::from_millis(750);
 const LOSSY_ONE_IN: u32 = 6;
 /// Fewer repeats on a connection, lossy connections or changes of host on a shard, or lossy looks in a row
 /// at a link are chance. One event for a whole fleet can cost a quarter of its connections a packet each.
-pub(crate) const LEAST_SIGNS: u32 = 3;
+const LEAST_SIGNS: u32 = 3;
 
 /// One shard's. Times are as in [`crate::freshness`].
 #[derive(Debug, Default)]
