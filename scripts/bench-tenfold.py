@@ -47,9 +47,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add(
-        "--hosts", nargs="+", required=True, help="every machine's name or IPv4 address"
-    )
+    add("--hosts", nargs="+", required=True, help="every machine's name or IPv4 address")
     add(
         "--index",
         type=int,
@@ -71,9 +69,7 @@ def parse_arguments() -> argparse.Namespace:
         help="kill the leader and a fifth of the replicas",
     )
     add("--tidewater", default="target/release/tidewater")
-    add(
-        "--server", help="another build for the nodes; the drill is still --tidewater's"
-    )
+    add("--server", help="another build for the nodes; the drill is still --tidewater's")
     add(
         "--data",
         type=Path,
@@ -100,9 +96,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     args = parser.parse_args()
     if args.replicas < 1 or len(args.hosts) < VOTERS + args.replicas + 2:
-        parser.error(
-            "--hosts must list five voters, the replicas, and at least two more machines"
-        )
+        parser.error("--hosts must list five voters, the replicas, and at least two more machines")
     if not 0 <= args.index < len(args.hosts):
         parser.error("--index is not a place in --hosts")
     args.voter_hosts = args.hosts[:VOTERS]
@@ -139,12 +133,8 @@ def running(command: list[str], log: Path) -> Iterator[subprocess.Popen[bytes]]:
 
 def update_metrics(host: str, metrics: dict[str, float]) -> None:
     """Reads a node's series, without histogram buckets and labelled series that were always zero."""
-    for series, value in parse_metrics(
-        fetch(url(host, METRICS_PORT) + "/metrics") or ""
-    ).items():
-        if SAMPLED_SERIES.match(series) and (
-            value or "{" not in series or series in metrics
-        ):
+    for series, value in parse_metrics(fetch(url(host, METRICS_PORT) + "/metrics") or "").items():
+        if SAMPLED_SERIES.match(series) and (value or "{" not in series or series in metrics):
             metrics[series] = round(value, 3)
 
 
@@ -162,10 +152,7 @@ def serve_command(args: argparse.Namespace, data: str) -> list[str]:
     for flag in "listen-peer-urls", "initial-advertise-peer-urls":
         command.append(f"--{flag}={url(host, PEER_PORT)}")
     if args.index < VOTERS:
-        members = (
-            f"n{at}={url(voter, PEER_PORT)}"
-            for at, voter in enumerate(args.voter_hosts)
-        )
+        members = (f"n{at}={url(voter, PEER_PORT)}" for at, voter in enumerate(args.voter_hosts))
         command += [
             f"--initial-cluster={','.join(members)}",
             "--initial-cluster-state=new",
@@ -207,9 +194,7 @@ def run_node(args: argparse.Namespace) -> int:
 
         def inject_fault(blip_at: float) -> None:
             if args.failover and is_doomed:
-                print(
-                    f"killing this {role} at {time.time() - blip_at:.2f} s, as planned"
-                )
+                print(f"killing this {role} at {time.time() - blip_at:.2f} s, as planned")
                 killed.set()
                 node.kill()
 
@@ -323,11 +308,7 @@ def main() -> int:
     args.out.mkdir(parents=True, exist_ok=True)
     if args.index < VOTERS + args.replicas:
         return run_node(args)
-    return (
-        run_coordinator(args)
-        if args.index == VOTERS + args.replicas
-        else run_generators(args)
-    )
+    return run_coordinator(args) if args.index == VOTERS + args.replicas else run_generators(args)
 
 
 if __name__ == "__main__":

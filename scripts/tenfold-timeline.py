@@ -34,17 +34,12 @@ def find(folders: list[Path], pattern: str) -> list[Path]:
     return [path for folder in folders for path in folder.rglob(pattern)]
 
 
-def measure(
-    before: Sample, after: Sample, metrics: list[str]
-) -> tuple[dict[str, float], str]:
+def measure(before: Sample, after: Sample, metrics: list[str]) -> tuple[dict[str, float], str]:
     """Returns one machine's figures between two samples, and the name of its busiest thread."""
     seconds: float = after["at_s"] - before["at_s"]
 
     def rate(group: str, name: str) -> float:
-        return (
-            float(after[group][name] - before[group].get(name, after[group][name]))
-            / seconds
-        )
+        return float(after[group][name] - before[group].get(name, after[group][name])) / seconds
 
     threads = [
         ((ran - earlier[0]) / seconds, (waited - earlier[1]) / seconds, name)
@@ -52,11 +47,7 @@ def measure(
         for earlier in [before["threads"].get(name, (0, 0))]
     ]
     ran, waited, busiest = max(threads, default=(0, 0, ""))
-    sent = max(
-        rate("machine", name)
-        for name in after["machine"]
-        if name.endswith(".sent_bytes")
-    )
+    sent = max(rate("machine", name) for name in after["machine"] if name.endswith(".sent_bytes"))
     figures = {
         "cores": rate("machine", "busy_s"),
         "steal": rate("machine", "steal_s"),
@@ -78,9 +69,7 @@ def format_cell(values: list[float]) -> str:
     if not values:
         return "-"
     pair = statistics.median(values), max(values)
-    return "/".join(
-        f"{value:.{0 if value >= 10 or value == 0 else 2}f}" for value in pair
-    )
+    return "/".join(f"{value:.{0 if value >= 10 or value == 0 else 2}f}" for value in pair)
 
 
 def print_role(
@@ -98,18 +87,14 @@ def print_role(
     rows = [[role, "up", *columns, "busiest"]]
     for second, names in sorted(busiest.items()):
         cells = (format_cell(column[second]) for column in columns.values())
-        rows.append(
-            [f"{second} s", str(names.total()), *cells, names.most_common(1)[0][0]]
-        )
+        rows.append([f"{second} s", str(names.total()), *cells, names.most_common(1)[0][0]])
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for row in rows:
         print(*(cell.rjust(width) for cell, width in zip(row, widths, strict=True)))
     print()
 
 
-def print_threads(
-    role: str, machines: list[list[Sample]], start: float, end: float
-) -> None:
+def print_threads(role: str, machines: list[list[Sample]], start: float, end: float) -> None:
     """Prints the cores that each kind of thread ran and waited for, beside the machine's load."""
     figures: dict[str, list[float]] = defaultdict(list)
     for samples in machines:
@@ -161,24 +146,18 @@ def main() -> None:
     args = parser.parse_args()
     times_files = find(args.folders, "times.json")
     if len(times_files) != 1:
-        parser.error(
-            "those folders must hold the coordinator's times.json of exactly one run"
-        )
+        parser.error("those folders must hold the coordinator's times.json of exactly one run")
     times = json.loads(times_files[0].read_text())
     shares = defaultdict(list)
     for role in ROLES:
-        machines = [
-            read_samples(path) for path in find(args.folders, f"{role}-*.jsonl.gz")
-        ]
+        machines = [read_samples(path) for path in find(args.folders, f"{role}-*.jsonl.gz")]
         origin = times.get("blip", times["first_fleet"])
         if args.threads:
             print_threads(role, machines, *(origin + second for second in args.threads))
         else:
             print_role(role, machines, origin, args)
         for samples in machines:
-            if loaded := [
-                it["machine"] for it in samples if it["at_s"] >= times["first_fleet"]
-            ]:
+            if loaded := [it["machine"] for it in samples if it["at_s"] >= times["first_fleet"]]:
                 shares[role].append(withheld_share(loaded[0], loaded[-1]))
     print(describe_steal(shares))
 
