@@ -54,6 +54,12 @@ The replica's apply took 4 µs for each change in the same runs. Of an edge's fe
 
 The simulator's new planted bugs are a walk that was made for other ranges, and missed changes to single keys.
 
+## Edges that fall behind
+
+With all of the above, 400,000 on `Attach` still had followers spend 2.7 cores on 20 edges each. Their profile showed history's segments, searches among single keys, and the freeing of snapshots. History keeps 64 MiB in memory, which is a fifth of a second of the expiry. An edge that was further behind read the disk for itself alone, with every replaced record, because the shared walks were short and its single keys were fetched from history's memory. It also took a snapshot at each step, for keys that it could not yet send.
+
+Now a source keeps 128 MiB of walks, a late edge reads only its own keys' changes from the disk, and it leaves the state alone until it has caught up. The gain was not measured. An edge whose ranges no other edge of its source shares still walks the disk.
+
 ## What is left
 
 | Step | Why |

@@ -76,6 +76,8 @@ pub struct Feeder {
     fills: VecDeque<Fill>,
     /// Since when those have waited for a look at the state.
     keys_wanted_at: Option<Duration>,
+    /// The last step did not reach the state, so the next could hardly send its keys.
+    is_behind: bool,
     /// Known since the last look, each with a revision that it may show.
     fresh: Vec<(Revision, Answer)>,
     /// Each with the revision that it must follow.
@@ -152,6 +154,7 @@ impl Feeder {
             orders: VecDeque::new(),
             fills: VecDeque::new(),
             keys_wanted_at: None,
+            is_behind: false,
             fresh: Vec::new(),
             waiting: VecDeque::new(),
         }
@@ -174,7 +177,7 @@ impl Feeder {
     pub fn need(&mut self, bearings: &Bearings, now: Duration) -> Need {
         if self.are_due(&bearings.rules, now) {
             Need::Yes
-        } else if !self.wants_keys(now) {
+        } else if self.is_behind || !self.wants_keys(now) {
             Need::No
         } else if now < *self.keys_wanted_at.get_or_insert(now) + KEYS_PATIENCE {
             Need::IfFree
@@ -244,6 +247,7 @@ impl Feeder {
         };
         let sent = self.send_changes(&look, history, &mut update);
         (self.sent, update.revision) = (Some(sent), sent.0);
+        self.is_behind = sent < look.bearings.revision;
         update.compacted = look.bearings.compacted.min(sent).0;
         if !Bug::LateRules.is_planted() || self.rules.is_none() || update.changes.is_empty() {
             self.send_rules(&look, &mut update);
@@ -270,7 +274,7 @@ impl Feeder {
         Step {
             update,
             answers,
-            has_more: sent < look.bearings.revision
+            has_more: self.is_behind
                 || self
                     .waiting
                     .front()

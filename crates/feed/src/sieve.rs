@@ -1,7 +1,8 @@
 //! Picks one edge's changes out of its source's history.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use tidewater_state::{
     Change, Record,
@@ -20,8 +21,8 @@ pub(crate) struct Sieve {
     tuning: FeederTuning,
     walks: Arc<Walks>,
     coverage: Coverage,
-    /// How many of its single keys have each hash.
-    hashes: HashMap<u64, u32>,
+    /// Its single keys, by their hashes.
+    hashes: HashMap<u64, Vec<Bytes>>,
 }
 
 /// Encoded changes.
@@ -53,16 +54,13 @@ impl Sieve {
 
     pub fn set(&mut self, range: &KeyRange, level: Level) {
         if let KeyRange::Key(key) = range {
-            let was_covered = self.coverage.level_alone(key) > Level::Nothing;
-            match (
-                was_covered,
-                level > Level::Nothing,
-                self.hashes.entry(xxh3_64(key)),
-            ) {
-                (false, true, count) => *count.or_default() += 1,
-                (true, false, Entry::Occupied(count)) if *count.get() == 1 => _ = count.remove(),
-                (true, false, count) => *count.or_default() -= 1,
-                _ => {}
+            let keys = self.hashes.entry(xxh3_64(key)).or_default();
+            keys.retain(|it| it != key);
+            if level > Level::Nothing {
+                keys.reserve_exact(1);
+                keys.push(Bytes::copy_from_slice(key));
+            } else if keys.is_empty() {
+                self.hashes.remove(&xxh3_64(key));
             }
         }
         self.coverage.set(range, level, Revision(0));
@@ -132,6 +130,8 @@ impl Sieve {
                 through = at;
             }
         }
+        encoded.shrink_to_fit();
+        others.shrink_to_fit();
         Some(Stretch {
             after,
             through,
@@ -140,23 +140,40 @@ impl Sieve {
         })
     }
 
-    /// Appends the stretch's changes to single keys. If they are too long, or not all in memory, it
+    /// Appends the stretch's changes to single keys. If they are too long, or cannot be read, it
     /// appends none and returns false.
     fn pick_keys(&self, stretch: &Stretch, history: &History, out: &mut Vec<u8>) -> bool {
         if self.hashes.is_empty() || Bug::MissedKey.is_planted() {
             return true;
         }
         let hits = (stretch.others.iter()).filter(|(hash, _)| self.hashes.contains_key(hash));
-        let (mut revisions, before) = (Vec::from_iter(hits.map(|(_, at)| *at)), out.len());
-        revisions.dedup();
+        let (mut hits, before) = (
+            Vec::from_iter(hits.map(|&(hash, at)| (at, hash))),
+            out.len(),
+        );
+        hits.sort_unstable();
+        hits.dedup();
         let most = before + self.tuning.step_bytes;
-        let is_whole = revisions.iter().all(|at| {
-            let pick = |changes: &[&Change], _| {
-                let mut encoder = Encoder::new(out);
-                (changes.iter())
-                    .all(|it| self.copy_key(it, &mut encoder) && encoder.bytes() <= most)
-            };
-            history.feed(at.previous(), 1, pick) == Some(true)
+        let mut pick = |changes: &[&Change]| {
+            let mut encoder = Encoder::new(out);
+            (changes.iter()).all(|it| self.copy_key(it, &mut encoder) && encoder.bytes() <= most)
+        };
+        let is_whole = hits.chunk_by(|a, b| a.0 == b.0).all(|hits| {
+            let at = hits[0].0;
+            let in_memory = history.feed(at.previous(), 1, |changes, _| pick(changes));
+            // A stretch outlives history's memory. The disk is then asked for these keys alone.
+            in_memory.unwrap_or_else(|| {
+                (hits.iter().flat_map(|(_, hash)| &self.hashes[hash])).all(|key| {
+                    let page = history.read(&Query {
+                        range: KeyRange::Key(key.clone()),
+                        after: at.previous(),
+                        through: at,
+                        max_bytes: usize::MAX,
+                        want_prev: self.coverage.level_alone(key) == Level::Changes,
+                    });
+                    page.is_ok_and(|it| it.through == at && pick(&Vec::from_iter(&it.changes)))
+                })
+            })
         });
         if !is_whole {
             out.truncate(before);
@@ -199,7 +216,8 @@ impl Sieve {
     /// As [`copy`], if only a single key covers the change.
     fn copy_key<'a>(&self, change: &'a Change, encoder: &mut Encoder<'a>) -> bool {
         let key = change.record.key();
-        self.coverage.level_in_ranges(key) > Level::Nothing
+        !self.hashes.contains_key(&xxh3_64(key))
+            || self.coverage.level_in_ranges(key) > Level::Nothing
             || copy(change, self.coverage.level_alone(key), encoder)
     }
 }

@@ -12,9 +12,12 @@ use tidewater_wire::{Revision, planted::Bug};
 
 /// Ranges with more bounds than this are one edge's own.
 const MOST_BOUNDS: usize = 256;
-/// Sets of ranges that are remembered, and the bytes for each.
+/// Sets of ranges that are remembered.
 const MOST_TRAILS: usize = 8;
-const TRAIL_BYTES: usize = 8 << 20;
+/// For all of them. It is seconds of a large fleet's expiry, of which history has a fifth of a second in
+/// memory. An edge that is further behind walks the disk, for itself alone.
+const MOST_BYTES: usize = 128 << 20;
+const LONGEST_STRETCH_BYTES: usize = 2 << 20;
 
 /// One for each source. The trail that was used last comes first.
 #[derive(Default)]
@@ -69,7 +72,7 @@ impl Walks {
 
     /// Keeps the stretch, unless later revisions are known.
     pub(crate) fn share(&self, ranges: &Coverage, stretch: &Arc<Stretch>) {
-        if ranges.bound_count() > MOST_BOUNDS || stretch.bytes() > TRAIL_BYTES / 4 {
+        if ranges.bound_count() > MOST_BOUNDS || stretch.bytes() > LONGEST_STRETCH_BYTES {
             return;
         }
         let mut trails = self.0.lock();
@@ -86,8 +89,11 @@ impl Walks {
             trail.bytes += stretch.bytes();
             trail.stretches.push_back(Arc::clone(stretch));
         }
-        while let Some(oldest) = trail.stretches.pop_front_if(|_| trail.bytes > TRAIL_BYTES) {
-            trail.bytes -= oldest.bytes();
+        while trails.iter().map(|it| it.bytes).sum::<usize>() > MOST_BYTES {
+            let filled = trails.iter_mut().filter(|it| !it.stretches.is_empty());
+            let trail = filled.min_by_key(|it| it.stretches[0].after);
+            let trail = trail.expect("the bytes are in one");
+            trail.bytes -= trail.stretches.pop_front().map_or(0, |it| it.bytes());
         }
     }
 }

@@ -162,6 +162,44 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_edge_that_is_behind_historys_memory_uses_anothers_walk() {
+        // It may read no page of history.
+        let tuning = FeederTuning {
+            most_behind: 0,
+            ..FeederTuning::DEFAULT
+        };
+        let covered = [KeyRange::prefix("a".into()), KeyRange::Key("b".into())];
+        let hello = proto::Hello {
+            revision: 1,
+            covers: Vec::from(covered.map(|it| proto::Cover::new(&it, Level::Changes))),
+            ..Default::default()
+        };
+        let mut source = Source::new();
+        let [mut prompt, mut late] =
+            [(); 2].map(|()| Feeder::new(tuning, Arc::clone(&source.walks), &hello));
+        let feed = |feeder: &mut Feeder, source: &Source| {
+            let look = feeder.look(Arc::default(), Some(&source.state), Duration::ZERO);
+            let update = feeder.step(look, &source.history).update;
+            [update.changes, update.key_changes].map(|it| changes::decode(&it).unwrap())
+        };
+        let mut owed = [Vec::new(), Vec::new()];
+        for key in ["a", "b", "c"].into_iter().cycle().take(300) {
+            let put = Op::Put(pb::PutRequest {
+                key: key.into(),
+                value: vec![b'v'; 100].into(),
+                ..Default::default()
+            });
+            source.history.append(truth::apply(&mut source.state, &put));
+            std::iter::zip(&mut owed, feed(&mut prompt, &source))
+                .for_each(|(all, new)| all.extend(new));
+            source.history.maintain(Duration::ZERO).unwrap();
+        }
+        assert_eq!(source.history.feed(Revision(1), 1, |_, _| ()), None);
+        assert_eq!(owed.each_ref().map(Vec::len), [100, 100]);
+        assert_eq!(feed(&mut late, &source), owed);
+    }
+
+    #[test]
     fn an_update_is_bounded_however_much_is_in_memory() {
         let tuning = FeederTuning {
             step_bytes: 1000,
