@@ -1,6 +1,6 @@
 # An edge that runs itself
 
-> Area: replicas. Status: current. Result: The leader arranges replicas in tiers.
+> Area: replicas. Status: superseded. Result: The leader arranged replicas in tiers, until [edges replaced them](no-tiers.md).
 
 ## The problem
 

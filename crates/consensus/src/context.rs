@@ -32,8 +32,6 @@ pub struct Context {
 /// The time between two inputs.
 pub struct Interval {
     pub began: Duration,
-    /// By the caller's clock.
-    pub length: Duration,
     /// The part that is left out of [`Context::now`].
     pub pause: Duration,
     /// By how much it passed the deadline. Until the first poll there is none.
@@ -65,7 +63,6 @@ impl Context {
         self.now += counted;
         Interval {
             began,
-            length,
             pause: length - counted,
             lateness: (!self.deadline.is_zero())
                 .then(|| (began + length).saturating_sub(self.deadline)),

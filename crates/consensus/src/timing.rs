@@ -193,12 +193,6 @@ pub struct ReplicaTiming {
     pub source_silent_after: Duration,
     /// How long a source gets to make its replica current: 2 s.
     pub source_timeout: Duration,
-    /// How long a relay that the leader chose gets to bring a committed entry: 0.75 s.
-    pub relay_timeout: Duration,
-    /// A source counts a feed as late once entries take this long to be acknowledged: 0.3 s.
-    pub feed_late_after: Duration,
-    /// The least gap between the replicas that a node takes in from slow relays: 0.2 s.
-    pub guest_gap: Duration,
     /// The longest that a replica stays put after a move that soon failed: 10 s.
     pub move_cooldown: Duration,
     /// How long a source that fed too slowly is shunned the first time: 20 s.
@@ -309,9 +303,6 @@ impl Timing {
                 feed_lapse: patience,
                 source_silent_after: silent_after + read_probe_gap,
                 source_timeout: patience * 2,
-                relay_timeout: patience * 3 / 4,
-                feed_late_after: silent_after,
-                guest_gap: heartbeat * 2,
                 move_cooldown: patience * 10,
                 min_shun: patience * 20,
                 max_shun: patience * 640,

@@ -22,7 +22,7 @@ pub type Topology = Arc<[Listing]>;
 pub type Edition = (u64, u64);
 
 impl Listing {
-    /// Whether it should be given clients, and replicas to feed.
+    /// Whether it should be given clients.
     pub fn is_fit(&self) -> bool {
         self.is_serving && !self.is_slow
     }

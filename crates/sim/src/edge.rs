@@ -1,10 +1,7 @@
-//! Replicas that are given only the voters, and are too many for one tier.
-
-use std::collections::BTreeMap;
+//! Replicas that are given only the voters, and are more than those.
 
 use tidewater_consensus::Listing;
 use tidewater_node::NodeConfig;
-use tidewater_wire::NodeId;
 
 use crate::machine::url;
 use crate::scenario::Scenario;
@@ -13,18 +10,18 @@ use crate::world::World;
 pub const MAX_EDGE: usize = 12;
 
 impl World {
-    /// Only beside few voters or in sites, where a second tier takes few replicas.
+    /// Only beside few voters or in sites, where few replicas are many.
     pub fn build_edge(&mut self) {
         let voters = self.settings.layout.founders;
-        let has_tiers = match self.scenario {
+        let has_many = match self.scenario {
             Scenario::Random => voters <= 3 && self.dice.one_in(6),
-            steered => matches!(steered, Scenario::ReplicaTiers | Scenario::Sites),
+            steered => matches!(steered, Scenario::ManyReplicas | Scenario::Sites),
         };
-        if !has_tiers {
+        if !has_many {
             return;
         }
-        let first_tier = 4 * (voters - 1).clamp(1, 2);
-        for _ in 0..first_tier + 1 + self.dice.below(4) {
+        let least = 4 * (voters - 1).clamp(1, 2);
+        for _ in 0..least + 1 + self.dice.below(4) {
             let config = NodeConfig {
                 replica_of: (0..voters).map(url).collect(),
                 ..NodeConfig::default()
@@ -33,32 +30,27 @@ impl World {
         }
     }
 
-    pub fn demand_tiers(&mut self) {
-        self.demand("the replicas did not settle in their places", |world| {
-            world.settled_places().is_some()
+    pub fn demand_listed_replicas(&mut self) {
+        self.demand("a replica has no source, or is not listed", |world| {
+            world.settled_replicas().is_some()
         });
-        let places = self.settled_places().expect("it was demanded");
-        if places.values().any(|source| places.contains_key(source)) {
-            self.count("run: replicas settled in two tiers");
+        if self.settled_replicas() > Some(MAX_EDGE / 2) {
+            self.count("run: many replicas settled");
         }
     }
 
-    /// If every replica is in every node's topology, and copies from the place that it has there.
-    fn settled_places(&self) -> Option<BTreeMap<NodeId, NodeId>> {
+    /// Their number, if every node's topology has each with the source that it copies from.
+    fn settled_replicas(&self) -> Option<usize> {
         let machines = || self.machines.iter().filter(|machine| !machine.retired);
-        let mut places = BTreeMap::new();
-        for replica in machines().filter(|machine| machine.is_replica()) {
+        let replicas = machines().filter(|machine| machine.is_replica());
+        for replica in replicas.clone() {
             let replica = replica.process.as_ref()?;
             let (id, source) = (replica.store.id, replica.driver.core.source()?);
             for machine in machines() {
                 let listing = Listing::find(machine.process.as_ref()?.driver.core.topology(), id)?;
-                match listing.assigned_source {
-                    Some(place) if place != source.0 => return None,
-                    Some(_) => places.insert(id, source),
-                    None => None,
-                };
+                listing.source.filter(|&it| it == source.0)?;
             }
         }
-        Some(places)
+        Some(replicas.count())
     }
 }

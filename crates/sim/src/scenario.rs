@@ -46,8 +46,8 @@ pub enum Scenario {
     MemberChanges,
     /// Links lose their large packets.
     NarrowLinks,
-    /// Many replicas arrange themselves in tiers, while nodes are killed.
-    ReplicaTiers,
+    /// Many replicas find sources, while nodes are killed.
+    ManyReplicas,
     /// No faults strike, and then the cluster abandons writes that one node still holds.
     AbandonedHistory,
     /// Most members return after a restored cluster has taken the others' addresses.
@@ -111,7 +111,7 @@ impl Scenario {
             Self::Sharing => (3, 1, &[Kill, Isolate, Depose, Stutter, PowerLoss]),
             Self::ReadOnly => (3, 1, &[Kill, Isolate, Depose, Blackout, Wipe]),
             Self::NarrowLinks => (3, 1, &[Narrow]),
-            Self::ReplicaTiers | Self::DeadWaiters => (3, 1, &[Kill]),
+            Self::ManyReplicas | Self::DeadWaiters => (3, 1, &[Kill]),
             Self::LostSite | Self::Rehearsal => (5, 1, &[Kill]),
             Self::Takeover => (5, 1, &[Kill, Isolate, PowerLoss, Depose]),
             Self::Uploaders => (5, 1, &[Kill, Isolate, PowerLoss]),

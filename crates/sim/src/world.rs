@@ -272,7 +272,7 @@ impl World {
                 .all(|watcher| watcher.is_current(&world.oracle))
         });
 
-        self.demand_tiers();
+        self.demand_listed_replicas();
         if self.scenario == Scenario::LittleSpace {
             self.check_space_limits();
         }

@@ -243,11 +243,8 @@ fn narrow_links() {
 }
 
 #[test]
-fn replica_tiers() {
-    assert_reaches(
-        Scenario::ReplicaTiers,
-        &["run: replicas settled in two tiers"],
-    );
+fn many_replicas() {
+    assert_reaches(Scenario::ManyReplicas, &["run: many replicas settled"]);
 }
 
 #[test]

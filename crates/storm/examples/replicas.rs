@@ -10,28 +10,19 @@ use tidewater_storm::{
 
 type Change = fn(&mut Setting);
 
-const VARIANTS: [(&str, Change); 11] = [
+const VARIANTS: [(&str, Change); 8] = [
     ("shipping", |_| {}),
     ("logging every repeat", |it| it.looks_up_repeats = false),
     ("with equal shares", |it| it.shares_by_demand = false),
     ("with both", |it| {
         (it.looks_up_repeats, it.shares_by_demand) = (false, false)
     }),
-    ("keeping slow relays", |it| {
-        it.relief.demotes_slow_relays = false
-    }),
-    ("leaving relays late", |it| {
-        it.relief.leaves_relays_early = false
-    }),
-    ("feeding all alike", |it| {
-        it.relief.feeds_own_replicas_first = false
-    }),
     ("resuming at once", |it| it.relief.resumes_late = false),
     ("refusing sessions slowly", |it| {
         it.relief.hurries_sessions = false
     }),
     ("staying in line", |it| it.relief.leaves_long_lines = false),
-    ("with all six", |it| it.relief = Relief::NONE),
+    ("with all three", |it| it.relief = Relief::NONE),
 ];
 
 fn main() -> Result<(), String> {

@@ -17,9 +17,9 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// Two followers feed eight replicas, and those the rest. Each round takes the leader and a fifth of
+// Two followers feed the replicas. Each round takes the leader and a fifth of
 // the replicas, so that others are left without a source and move while they serve.
-func TestReplicasKeepThePromisesWhileTheirTiersChange(t *testing.T) {
+func TestReplicasKeepThePromisesWhileTheirSourcesChange(t *testing.T) {
 	s := start(t, trial.Config{Voters: 3, Replicas: sized(10, 30), PlainDisks: true})
 	s.Load.Mix(2*pause, sized(10, 100))
 	for round := range sized(1, 10) {

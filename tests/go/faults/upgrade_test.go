@@ -2,7 +2,10 @@ package faults
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -131,4 +134,31 @@ func (s scene) install(node *cluster.Node, build string) {
 	s.stop(node)
 	node.Install(build)
 	s.must(s.Mend())
+}
+
+// The last release has the ninth replica and later ones copy from other replicas.
+func TestRollingUpgradeOfReplicasInTiers(t *testing.T) {
+	for _, first := range []string{"replicas", "voters"} {
+		t.Run(first+" first", func(t *testing.T) {
+			t.Parallel()
+			s := start(t, trial.Config{Command: cluster.Command(lastRelease(t)), Voters: 3, Replicas: 10, PlainDisks: true})
+			s.Load.Mix(2*pause, 10)
+			s.await(trial.Patience, "a second tier", func() bool {
+				rows, _ := exec.Command(lastRelease(t), "status", "--endpoints", s.Voters[0].ClientURL).Output()
+				return slices.ContainsFunc(s.Replicas, func(relay *cluster.Node) bool {
+					return strings.Contains(string(rows), "replica of "+relay.Name+" ")
+				})
+			})
+			order := slices.Concat(s.Replicas, s.Voters)
+			if first == "voters" {
+				order = slices.Concat(s.Voters, s.Replicas)
+			}
+			for _, node := range order {
+				s.install(node, os.Getenv(cluster.BinaryEnv))
+				for _, replica := range s.Replicas {
+					s.must(s.AwaitCommit(replica))
+				}
+			}
+		})
+	}
 }

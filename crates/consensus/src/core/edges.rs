@@ -7,7 +7,7 @@ use crate::{EdgeAdvice, EdgeReport, Edition};
 
 impl Core {
     /// For an edge that this node feeds, and that has been `told` of one topology. It counts like a
-    /// replica, so its silence earns its clients the same grace. It takes no place in the tiers.
+    /// replica, so its silence earns its clients the same grace.
     pub fn hear_edge(&mut self, report: EdgeReport, told: Edition) -> EdgeAdvice {
         (self.loads).report(self.cx.now, NodeId(report.id), report.load);
         self.gossip.hear(&self.cx, Vec::from_iter(report.listing));

@@ -1,7 +1,5 @@
 //! What this node [gossips](crate::feed::gossip) about itself, and what it takes from each topology.
 
-use std::time::Duration;
-
 use tidewater_flow::placement::Reading;
 use tidewater_wire::NodeId;
 
@@ -20,11 +18,6 @@ impl Core {
     /// Takes what the front end says of its clients.
     pub fn report_clients(&mut self, reading: Reading) {
         self.gossip.set_reading(reading);
-    }
-
-    /// Takes how long this machine's packets now stand in a queue.
-    pub fn report_network_queue(&mut self, queue: Duration) {
-        self.monitors.transit.network_queue = queue;
     }
 
     pub fn report_bounds(&mut self, bounds: Bounds) {
@@ -68,14 +61,11 @@ impl Core {
         let has_served = self.reads.current_at.is_some();
         Some(Listing {
             source: source.and_then(|source| Some(source.peer()?.0)),
-            wants_assignment: source.is_some_and(|source| source.wants_assignment),
             is_serving: self.status.serving,
             is_badly_linked: health.has(Symptom::LinksLate) || health.has(Symptom::Stuttering),
             last_move: source
                 .and_then(|source| source.peer())
                 .map(|_| self.gossip.last_move(&self.cx)),
-            transit_delay_ms: self.monitors.transit.delay_ms(),
-            shunned_relay: source.and_then(|source| Some(source.shunned_relay(self.cx.now)?.0)),
             write_demand: self.grants.meter.demand(self.cx.now),
             ..(self.gossip).own_listing(&self.cx, &self.monitors.lag, has_served)?
         })
@@ -91,9 +81,5 @@ impl Core {
             .filter_map(|listing| Some((NodeId(listing.id), listing.last_move?)));
         self.loads.note_elsewhere(elsewhere.collect());
         (self.gossip).adopt(&self.cx, topology, &mut self.monitors.lag, &mut self.grants);
-        if let Some(source) = self.role.source_mut() {
-            let own = Listing::find(self.gossip.topology(), self.cx.config.id);
-            source.assigned_source = own.and_then(|own| own.assigned_source).map(NodeId);
-        }
     }
 }

@@ -356,11 +356,6 @@ impl Core {
         let (interval, monitors) = (self.cx.advance(callers_now), &mut self.monitors);
         if let Some(lateness) = interval.lateness {
             (monitors.leader).note_own_lateness(interval.began, lateness, &self.cx.timing.election);
-            if self.cx.config.replica {
-                monitors
-                    .transit
-                    .observe(interval.began, interval.length, lateness);
-            }
         }
         self.loads.note_pause(interval.pause);
     }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
-use crate::Listing;
 use crate::context::Context;
 use crate::feed::source::{Chooser, ENQUIRY, Source};
 use crate::proto::{self, Body, Pull};
@@ -15,17 +14,8 @@ impl Core {
     /// connected to now. It falls back on all members.
     pub fn set_sources(&mut self, sources: Vec<NodeId>) {
         if let Some(source) = self.role.source_mut() {
-            source.prefer(sources, &self.members.current);
+            source.prefer(sources);
         }
-    }
-
-    /// The replicas to keep links to, beside those in the flags. Ask again with each new topology.
-    pub fn relays(&self) -> impl Iterator<Item = &Listing> {
-        let source = self.role.source().filter(|source| source.wants_assignment);
-        let wanted =
-            (source.into_iter()).flat_map(|source| [source.peer(), source.assigned_source]);
-        let listed = wanted.filter_map(|id| Listing::find(self.topology(), id?));
-        listed.filter(|listing| listing.is_replica)
     }
 
     /// The node that this replica copies from.
@@ -120,11 +110,8 @@ impl Core {
         let lately = (self.cx.now).saturating_sub(self.cx.timing.replica.source_silent_after);
         // Until a new source has proved itself, this node does not know who feeds it.
         let linked_at = (self.role.source()).map_or(Some(Duration::ZERO), Source::linked_at);
-        let (topology, is_link_full) =
-            (self.gossip.topology(), self.monitors.transit.is_link_full());
         let is_ready = self.status.serving
-            && linked_at.is_some_and(|at| self.reads.current_at > Some(lately.max(at)))
-            && (self.feeds).accepts(&self.cx, topology, is_link_full, self.raft.leader(), from);
+            && linked_at.is_some_and(|at| self.reads.current_at > Some(lately.max(at)));
         let answer = proto::Feed {
             after: ENQUIRY,
             unready: !is_ready,
@@ -135,8 +122,6 @@ impl Core {
     }
 
     pub(super) fn poll_feeds(&mut self) {
-        let is_link_full = self.monitors.transit.is_link_full();
-        (self.feeds).poll_triage(&self.cx, self.gossip.topology(), is_link_full);
         if self.feeds.replicas().next().is_none() {
             return;
         }

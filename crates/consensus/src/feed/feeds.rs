@@ -6,7 +6,6 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::first_window;
-use super::triage::Triage;
 use crate::context::Context;
 use crate::flow::Window;
 use crate::log::{Unreadable, weight};
@@ -16,19 +15,15 @@ use crate::{Entry, TermNonces};
 
 #[derive(Default)]
 pub struct Feeds {
-    pub(super) by_replica: BTreeMap<NodeId, Feed>,
-    pub(super) triage: Triage,
+    by_replica: BTreeMap<NodeId, Feed>,
 }
 
-pub(super) struct Feed {
-    pub acknowledged: LogIndex,
+struct Feed {
+    acknowledged: LogIndex,
     sent: LogIndex,
     in_flight: Window,
     /// How many bytes may be in flight.
     window: usize,
-    /// An entry in flight and when it was sent, and how long the last such took to be acknowledged.
-    timed: Option<(LogIndex, Duration)>,
-    last_delay: Duration,
     heard_at: Duration,
     owes_reply: bool,
     is_new: bool,
@@ -58,8 +53,6 @@ impl Feeds {
             sent: after,
             in_flight: Window::default(),
             window,
-            timed: None,
-            last_delay: Duration::ZERO,
             heard_at: cx.now,
             owes_reply: true,
             is_new: true,
@@ -69,9 +62,6 @@ impl Feeds {
             *feed = fresh();
         }
         (feed.acknowledged, feed.heard_at, feed.owes_reply) = (after, cx.now, true);
-        if let Some((_, sent_at)) = feed.timed.take_if(|(index, _)| *index <= after) {
-            feed.last_delay = cx.now - sent_at;
-        }
         let in_flight = feed.in_flight.bytes();
         feed.in_flight.release(after);
         let acknowledged = in_flight - feed.in_flight.bytes();
@@ -89,17 +79,14 @@ impl Feeds {
         (self.by_replica).retain(|_, feed| cx.now < feed.heard_at + cx.timing.replica.feed_lapse);
         let (log, committed) = (raft.log(), raft.committed());
         for (&replica, feed) in &mut self.by_replica {
-            let is_deferred = self.triage.deferred.contains(&replica);
             let send = |cx: &mut Context, feed: &mut Feed, entries: Vec<Entry>| {
                 let (after, header) = (feed.sent, header(cx, replica));
-                feed.note_sent(&entries, committed, cx.now);
+                feed.note_sent(&entries, committed);
                 let mark = |index| term_nonces.mark(log, index);
                 let message = proto::Feed {
                     after: after.0,
                     entries: entries.into_iter().map(proto::Entry::from).collect(),
                     mark: mark(committed.min(after)).or_else(|| mark(committed)),
-                    unready: header.unready || is_deferred,
-                    is_deferred,
                     ..header
                 };
                 cx.send(replica, Body::Feed(message));
@@ -109,7 +96,7 @@ impl Feeds {
                 send(cx, feed, Vec::new());
                 feed.owes_reply = true;
             }
-            while !is_deferred && feed.sent < committed && feed.in_flight.bytes() < feed.window {
+            while feed.sent < committed && feed.in_flight.bytes() < feed.window {
                 match log.read(feed.sent.next(), committed) {
                     Ok(mut entries) => {
                         entries.truncate(feed.room_for(&entries));
@@ -130,7 +117,7 @@ impl Feeds {
 }
 
 impl Feed {
-    fn note_sent(&mut self, entries: &[Entry], committed: LogIndex, now: Duration) {
+    fn note_sent(&mut self, entries: &[Entry], committed: LogIndex) {
         if let Some(last) = entries.last() {
             assert_eq!(entries[0].index, self.sent.next(), "a feed has no gaps");
             assert!(
@@ -138,17 +125,10 @@ impl Feed {
                 "a replica gets only committed entries"
             );
             self.sent = last.index;
-            self.timed.get_or_insert((last.index, now));
             let bytes = entries.iter().map(|entry| weight(&entry.data)).sum();
             self.in_flight.push(last.index, bytes);
         }
         self.owes_reply = false;
-    }
-
-    /// How long entries now take to be acknowledged.
-    pub fn delay(&self, now: Duration) -> Duration {
-        let waited = self.timed.map(|(_, sent_at)| now - sent_at);
-        self.last_delay.max(waited.unwrap_or_default())
     }
 
     /// How many of `entries` it takes to fill the window.

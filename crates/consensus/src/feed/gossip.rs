@@ -5,9 +5,8 @@
 //!                                                 the topology flows right, twice a second
 //! ```
 //!
-//! The leader drops the nodes that have fallen silent, lets a few sick ones stop, and gives the replicas their places in the
-//! [tiers](crate::tiers). Nothing is logged. A new leader starts from the last topology that it was
-//! sent, so an election moves only the replicas that it must.
+//! The leader drops the nodes that have fallen silent, and lets a few sick ones stop. Nothing is logged.
+//! A new leader starts from the last topology that it was sent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +20,7 @@ use crate::health::LagMonitor;
 use crate::proto::{self, Body};
 use crate::topology::MAX_LISTINGS;
 use crate::voter::grants::Grants;
-use crate::{Bounds, Edition, Listing, Move, Profile, Topology, tiers};
+use crate::{Bounds, Edition, Listing, Move, Profile, Topology};
 
 /// The gap between a node's listings, and between topologies.
 const PERIOD_HEARTBEATS: u32 = 5;
@@ -171,13 +170,7 @@ impl TopologyGossip {
             heard, topology, ..
         } = self;
         heard.retain(|_, (_, at)| now < *at + lapse);
-        let mut listings: Vec<_> = (heard.values())
-            .map(|(listing, _)| Listing {
-                assigned_source: Listing::find(topology, NodeId(listing.id))
-                    .and_then(|former| former.assigned_source.filter(|_| listing.wants_assignment)),
-                ..listing.clone()
-            })
-            .collect();
+        let mut listings = Vec::from_iter(heard.values().map(|(listing, _)| listing.clone()));
         if listings.is_empty() {
             return None;
         }
@@ -185,7 +178,6 @@ impl TopologyGossip {
         let is_overdue =
             |it: &Listing| now > heard[&it.id].1 + period(cx) + cx.config.heartbeat * 2;
         Listing::review_permits(&mut listings, topology, voters, is_overdue);
-        tiers::arrange(&mut listings, cx.config.id);
         assert!(
             listings.is_sorted_by_key(|it| it.id),
             "a topology is searched by id"

@@ -6,13 +6,9 @@
 //!
 //! One that feeds a replica too slowly is left for any follower or replica that is ready, and is then
 //! shunned for a while. So a replica whose own link is at fault tries each of them once, and stays.
-//! A relay that the leader chose is left much sooner, and the leader is told.
 //!
 //! One that has lost this replica's writes would pass any small test. So it is the last choice, and
 //! no place to move to, until it has answered a large message.
-//!
-//! The best of all is the place that the leader has given it in the [tiers](crate::tiers). No link
-//! to that node may be open yet, so a replica whose source fails goes there by way of a member.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,12 +17,11 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_wire::{LogIndex, NodeId};
 
-use super::first_window;
+use super::{MAX_HOPS, first_window};
 use crate::context::Context;
 use crate::log::weight;
 use crate::proto::{self, Body, PADDING_BYTES, Pull};
 use crate::raft::Raft;
-use crate::tiers::MAX_TIERS;
 use crate::voter::reads::Reads;
 use crate::voter::sites::Sites;
 use crate::{Event, Listing, Membership};
@@ -38,19 +33,13 @@ pub const ENQUIRY: u64 = 1 << 62;
 #[derive(Default)]
 pub struct Source {
     preferred: Vec<NodeId>,
-    /// Those have included a majority of the voters, so the operator has chosen no tier for it.
-    pub wants_assignment: bool,
-    pub assigned_source: Option<NodeId>,
     /// Those that have failed since one last worked.
     tried: BTreeSet<NodeId>,
     link: Option<Link>,
     next_enquiry: Duration,
     rests_until: Duration,
-    /// The move that failed. The rest does not keep it from another place.
-    rests_from: Option<NodeId>,
     /// Until when, and for how long. Each is remembered for as long again.
     shunned: BTreeMap<NodeId, (Duration, Duration)>,
-    last_shunned_relay: Option<NodeId>,
     /// Those that have lost this replica's writes, and when to send each padding next.
     deaf: BTreeMap<NodeId, Duration>,
 }
@@ -66,7 +55,6 @@ struct Link {
     by_choice: bool,
     /// What it last said of itself.
     unready: bool,
-    is_deferred: bool,
     hears_no_writes: bool,
     via: Vec<u64>,
     /// Oldest first, and at most one for each heartbeat.
@@ -108,7 +96,8 @@ struct Awaited {
 /// From the best source to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    Assigned,
+    /// Preferred, and in its own site.
+    Near,
     Preferred,
     StandIn,
     Leader,
@@ -119,14 +108,12 @@ impl Source {
         self.link.as_ref().map(|link| link.peer)
     }
 
-    pub fn prefer(&mut self, sources: Vec<NodeId>, members: &Membership) {
+    pub fn prefer(&mut self, sources: Vec<NodeId>) {
         // Sources become known only after the start. A member that was picked meanwhile would have
         // to send every new replica its snapshot.
         if self.preferred.is_empty() && !sources.is_empty() {
             (self.link).take_if(|link| link.heard_at.is_none() && !sources.contains(&link.peer));
         }
-        let voters = sources.iter().filter(|id| members.is_voter(**id));
-        self.wants_assignment |= voters.count() >= members.majority();
         self.preferred = sources;
     }
 
@@ -167,15 +154,11 @@ impl Source {
         let patience = cx.timing.replica.source_silent_after + cx.timing.health.read_probe_gap;
         let is_useless = |link: &Link| match link.heard_at {
             None => link.fed_at == link.since,
-            Some(_) => link.unready && !link.is_deferred,
+            Some(_) => link.unready,
         };
         reads.current_at.is_some()
             && cx.now >= reads.confirmed_at + patience
             && self.link.as_ref().is_none_or(is_useless)
-    }
-
-    pub fn shunned_relay(&self, now: Duration) -> Option<NodeId> {
-        self.last_shunned_relay.filter(|&id| self.shuns(id, now))
     }
 
     fn shuns(&self, peer: NodeId, now: Duration) -> bool {
@@ -219,9 +202,8 @@ impl Link {
     fn hear(&mut self, feed: &proto::Feed, now: Duration) {
         (self.heard_at, self.doubted, self.unready) = (Some(now), false, feed.unready);
         self.via.clone_from(&feed.via);
-        (self.is_deferred, self.hears_no_writes) = (feed.is_deferred, feed.is_unheard);
-        // A replica that gave up on each full follower in turn would end up on the leader.
-        if !feed.entries.is_empty() || feed.is_deferred {
+        self.hears_no_writes = feed.is_unheard;
+        if !feed.entries.is_empty() {
             self.fed_at = now;
         }
     }
@@ -248,12 +230,8 @@ impl Chooser<'_> {
         if (source.link.as_ref()).is_none_or(|link| self.has_failed(link)) {
             self.replace_source(source);
         }
-        let timeout = match source.peer() {
-            Some(peer) if self.is_relay(source, peer) => self.cx.timing.replica.relay_timeout,
-            _ => self.cx.timing.replica.source_timeout,
-        };
         if let Some(link) = &mut source.link {
-            self.time_feed(link, timeout);
+            self.time_feed(link);
         }
         if self.cx.now >= source.next_enquiry
             && let Some(&peer) = self.better_sources(source).choose(&mut self.cx.rng)
@@ -318,15 +296,10 @@ impl Chooser<'_> {
 
     /// Whether this replica's writes would never reach the leader through a source with this `via`.
     fn is_dead_end(&self, via: &[u64]) -> bool {
-        via.len() >= MAX_TIERS || via.contains(&self.cx.config.id.0)
+        via.len() >= MAX_HOPS || via.contains(&self.cx.config.id.0)
     }
 
-    /// Whether `id` is a replica, and no choice of the operator's.
-    fn is_relay(&self, source: &Source, id: NodeId) -> bool {
-        source.wants_assignment && self.members.member_of(id).is_none()
-    }
-
-    fn time_feed(&self, link: &mut Link, timeout: Duration) {
+    fn time_feed(&self, link: &mut Link) {
         let (index, committed) = (self.reads.confirmed_index, self.raft.committed());
         let next = Awaited {
             index,
@@ -337,7 +310,7 @@ impl Chooser<'_> {
         (link.awaited).retain(|it| committed < it.index && !self.is_busy);
         link.is_too_slow &= link.awaited.len() == timed;
         if let Some(oldest) = link.awaited.first()
-            && self.cx.now >= oldest.since + timeout
+            && self.cx.now >= oldest.since + self.cx.timing.replica.source_timeout
         {
             link.is_too_slow = next.lacking >= oldest.lacking;
             link.awaited.clear();
@@ -362,9 +335,6 @@ impl Chooser<'_> {
             .unwrap_or_default()
             .clamp(timing.min_shun, timing.max_shun);
         source.shunned.insert(peer, (now + span, span));
-        if self.is_relay(source, peer) {
-            source.last_shunned_relay = Some(peer);
-        }
     }
 
     fn replace_source(&mut self, source: &mut Source) {
@@ -382,10 +352,8 @@ impl Chooser<'_> {
             if link.by_choice && !link.doubted && self.cx.now < link.since + rest {
                 // Replicas that made a loop by moving together must not do so again.
                 source.rests_until = self.cx.now + rest.mul_f64(self.cx.rng.random_range(0.5..1.0));
-                source.rests_from = Some(link.peer);
             }
         }
-        source.assigned_source = None;
         let mut untried = self.ranked_sources(source);
         untried.retain(|(_, id)| !source.tried.contains(id));
         let order = |&(rank, id): &(Rank, NodeId)| {
@@ -414,7 +382,6 @@ impl Chooser<'_> {
             doubted: false,
             by_choice,
             unready: false,
-            is_deferred: false,
             hears_no_writes: false,
             via: Vec::new(),
             awaited: Vec::new(),
@@ -430,14 +397,13 @@ impl Chooser<'_> {
     }
 
     fn rank(&self, source: &Source, id: NodeId) -> Rank {
-        // A replica that fed it until now will do, until its new place is ready.
-        let was_place = self.is_relay(source, id);
-        if Some(id) == source.assigned_source {
-            Rank::Assigned
-        } else if Some(id) == self.raft.leader() {
+        if Some(id) == self.raft.leader() {
             Rank::Leader
-        } else if was_place || source.preferred.contains(&id) {
-            Rank::Preferred
+        } else if source.preferred.contains(&id) {
+            match self.sites.is_neighbour(self.cx, self.topology, id) {
+                true => Rank::Near,
+                false => Rank::Preferred,
+            }
         } else {
             Rank::StandIn
         }
@@ -445,8 +411,7 @@ impl Chooser<'_> {
 
     fn ranked_sources(&self, source: &Source) -> Vec<(Rank, NodeId)> {
         let members = self.members.members.keys();
-        let named = source.preferred.iter().chain(&source.assigned_source);
-        let known: BTreeSet<_> = named.chain(members).copied().collect();
+        let known: BTreeSet<_> = source.preferred.iter().chain(members).copied().collect();
         let others = known.into_iter().filter(|id| *id != self.cx.config.id);
         others.map(|id| (self.rank(source, id), id)).collect()
     }
@@ -459,38 +424,23 @@ impl Chooser<'_> {
         let is_late =
             link.heard_at.is_none() && self.cx.now >= link.fed_at + self.cx.config.heartbeat;
         let present = self.rank(source, link.peer);
-        let best = source
-            .assigned_source
-            .map_or(Rank::Preferred, |_| Rank::Assigned);
-        let rests = self.cx.now < source.rests_until
-            && (source.assigned_source.is_none() || source.assigned_source == source.rests_from);
-        // A relay has clients, and so less to spare for a backlog than the source that is sending it.
-        let is_catching_up = (link.awaited.first())
-            .is_some_and(|oldest| self.cx.now >= oldest.since + self.cx.config.heartbeat * 2)
-            || self.reads.lag(self.cx) >= self.cx.timing.replica.relay_timeout
-            || !self.reads.is_current(self.cx);
-        let stays_off_relays = is_catching_up && !link.is_too_slow && !link.unready;
         let must_beat = match link.unready || is_late {
             _ if link.is_too_slow => Rank::Leader,
             true if self.reads.is_current(self.cx) => Rank::Leader,
-            // After a blackout the members are ready first, and must not draw every tier.
+            // After a blackout the members are ready first, and must not draw the replicas that name another.
             true => present.max(Rank::StandIn),
-            false if present <= best || rests => {
+            false if present == Rank::Near || self.cx.now < source.rests_until => {
                 return Vec::new();
             }
             false => present,
         };
         let ranked = self.ranked_sources(source).into_iter();
         let better = ranked.filter(|(rank, id)| *rank < must_beat && *id != link.peer);
-        // A source that is not ready is worse than a slow one, and a slow relay than a slow member.
-        let leaves_relay = link.is_too_slow && self.is_relay(source, link.peer);
+        // A source that is not ready is worse than a slow one.
         let is_shunned = |id| !link.unready && source.shuns(id, self.cx.now);
         better
             .filter(|(_, id)| !source.deaf.contains_key(id))
-            .filter(|&(_, id)| match self.is_relay(source, id) {
-                true => !stays_off_relays && !is_shunned(id),
-                false => leaves_relay || !is_shunned(id),
-            })
+            .filter(|&(_, id)| !is_shunned(id))
             .map(|(_, id)| id)
             .collect()
     }

@@ -25,7 +25,6 @@ mod reach;
 mod recent_max;
 mod report;
 mod table;
-mod transit;
 
 pub use self::apply::{ApplyMonitor, WAIT_UNIT};
 pub use self::bulk_lane::{BulkLaneMonitor, WAITING_REPORT_GAP};
@@ -36,7 +35,6 @@ pub use self::links::LinkMonitor;
 pub use self::reach::{Findings, ReachMonitor};
 pub use self::report::Report;
 pub use self::table::{Condition, LeaseHold, Method, Replacement, Serve, Successor, Symptom};
-pub use self::transit::TransitMonitor;
 
 /// All that a node measures about itself, beside the waits of its log and of its reads.
 #[derive(Default)]
@@ -48,5 +46,4 @@ pub struct Monitors {
     pub leader: LeaderMonitor,
     pub links: LinkMonitor,
     pub reach: ReachMonitor,
-    pub transit: TransitMonitor,
 }

@@ -67,10 +67,7 @@ impl Sites {
             return SnapshotSender::Usual;
         }
         let own = Listing::find(topology, cx.config.id);
-        let can_call = |listing: &&Listing| {
-            (members.members).contains_key(&NodeId(listing.id))
-                || own.is_some_and(|own| own.assigned_source == Some(listing.id))
-        };
+        let can_call = |it: &&Listing| members.members.contains_key(&NodeId(it.id));
         let callable = topology.iter().filter(can_call).filter(|it| it.is_fit());
         let neighbours = Vec::from_iter(
             (callable.map(|it| NodeId(it.id))).filter(|id| self.is_neighbour(cx, topology, *id)),

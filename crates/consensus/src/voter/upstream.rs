@@ -16,10 +16,10 @@ use super::beat::{Cue, FULL_BEAT_BYTES};
 use crate::batches::Pending;
 use crate::clock::LeaderClock;
 use crate::context::Context;
+use crate::feed::MAX_HOPS;
 use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
 use crate::health::WAITING_REPORT_GAP;
 use crate::proto::{Body, Check, Forward, Load, Run};
-use crate::tiers::MAX_TIERS;
 use crate::{Limits, Origin};
 
 /// Batches that have seen no progress for this many heartbeats are overdue.
@@ -95,7 +95,7 @@ impl Upstream {
     }
 
     fn may_relay(&self, hops: usize, limits: Limits) -> bool {
-        hops < MAX_TIERS && self.relayed_bytes < limits.queue
+        hops < MAX_HOPS && self.relayed_bytes < limits.queue
     }
 
     /// For a node without an upstream. The origins send again.

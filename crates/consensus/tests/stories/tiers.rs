@@ -1,7 +1,5 @@
 //! Replicas that are given only the voters.
 
-use std::collections::BTreeMap;
-
 use tidewater_consensus::{Event, Profile};
 use tidewater_wire::NodeId;
 
@@ -35,18 +33,10 @@ impl Cluster {
         self.replicas().filter(fed).count()
     }
 
-    /// The size of each tier, if no node feeds more than four and the leader feeds none.
-    pub fn tiers(&self) -> Vec<usize> {
-        let most = |id| if Some(id) == self.leader() { 0 } else { 4 };
-        if self.nodes.keys().any(|&id| self.fed_by(id) > most(id)) {
-            return Vec::new();
-        }
-        let mut sizes = BTreeMap::<usize, usize>::new();
-        for id in self.replicas() {
-            let path = std::iter::successors(Some(id), |&id| self.source(id));
-            *sizes.entry(path.take(9).count()).or_default() += 1;
-        }
-        sizes.into_values().collect()
+    /// Whether every replica copies from a follower.
+    pub fn are_all_on_followers(&self) -> bool {
+        let is_follower = |id| id < REPLICA && Some(id) != self.leader();
+        (self.replicas()).all(|id| self.source(id).is_some_and(is_follower))
     }
 
     pub fn moves(&self) -> u64 {
@@ -56,10 +46,10 @@ impl Cluster {
 }
 
 #[test]
-fn a_hundred_replicas_form_tiers_and_mend_them_when_the_leader_and_a_fifth_die() {
+fn a_hundred_replicas_find_followers_also_when_the_leader_and_a_fifth_die() {
     let mut cluster = Cluster::with_edge(100);
     cluster.run(2 * SECOND);
-    assert_eq!(cluster.tiers(), [16, 32, 52]);
+    assert!(cluster.are_all_on_followers());
     let moves = cluster.moves();
     cluster.run(2 * SECOND);
     assert_eq!(cluster.moves(), moves);
@@ -76,13 +66,13 @@ fn a_hundred_replicas_form_tiers_and_mend_them_when_the_leader_and_a_fifth_die()
         cluster.replicas().all(|id| cluster.payloads(id) == ["a"])
     });
     cluster.run(3 * SECOND);
-    assert_eq!(cluster.tiers(), [12, 24, 44]);
+    assert!(cluster.are_all_on_followers());
     assert!((cluster.replicas()).all(|id| !cluster.saw(id, Event::SnapshotInstalled)));
     assert_eq!(cluster.core(REPLICA + 1).topology().len(), 84);
 }
 
 #[test]
-fn writes_do_not_stall_while_replicas_move() {
+fn writes_do_not_stall_while_replicas_settle() {
     let mut cluster = Cluster::with_edge(25);
     cluster.within(SECOND, Cluster::all_serve);
     for round in 0..100 {
@@ -90,7 +80,7 @@ fn writes_do_not_stall_while_replicas_move() {
         assert!(cluster.write(REPLICA + round % 25, &text) < 30 * MS);
         cluster.run(10 * MS);
     }
-    assert_eq!(cluster.tiers(), [16, 9]);
+    assert!(cluster.are_all_on_followers());
 }
 
 #[test]
@@ -106,7 +96,7 @@ fn a_replica_that_names_another_stays_with_it_and_is_listed() {
 }
 
 #[test]
-fn a_replica_that_cannot_reach_its_place_stays_with_a_member() {
+fn replicas_need_not_reach_each_other() {
     let mut cluster = Cluster::with_edge(17);
     let replicas: Vec<_> = cluster.replicas().collect();
     cluster.separate(&replicas, &replicas);

@@ -22,8 +22,4 @@ impl Directory {
     pub fn url(&self, peer: NodeId) -> Option<Url> {
         self.urls.lock().get(&peer).cloned()
     }
-
-    pub fn remove(&self, peer: NodeId) {
-        self.urls.lock().remove(&peer);
-    }
 }

@@ -18,7 +18,7 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
-use tidewater_consensus::{Listing, Membership, Occupant};
+use tidewater_consensus::{Membership, Occupant};
 use tidewater_dial::Places;
 use tidewater_wire::{NodeId, Url};
 use tokio::{
@@ -88,8 +88,6 @@ pub struct Mesh {
     /// Those who answered there, for as long as a link to them is open.
     at_sources: BTreeSet<NodeId>,
     dialers: HashMap<NodeId, (Vec<Url>, [AbortHandle; 2])>,
-    /// The same for the replicas that feed this one, or are about to.
-    relays: HashMap<NodeId, (Url, [AbortHandle; 2])>,
 }
 
 /// What the connections' tasks share.
@@ -143,7 +141,6 @@ impl Mesh {
             sources,
             at_sources: BTreeSet::new(),
             dialers: HashMap::new(),
-            relays: HashMap::new(),
         };
         for url in mesh.sources.chunks(1) {
             mesh.spawn_dialers(None, url);
@@ -179,34 +176,6 @@ impl Mesh {
             if !urls.is_empty() && !covered {
                 let dialers = self.spawn_dialers(Some((peer, member)), &urls);
                 self.dialers.insert(peer, (urls, dialers));
-            }
-        }
-    }
-
-    /// Dials these replicas from now on, and hangs up on those that it dialled before.
-    pub fn set_relays<'a>(&mut self, relays: impl Iterator<Item = &'a Listing>) {
-        // A plain URL in a cluster that uses TLS would send writes in the clear.
-        let is_usable = |url: &Url| url.tls == self.tasks.credentials.tls.is_some();
-        let wanted: BTreeMap<_, _> = relays
-            .filter(|relay| !self.at_sources.contains(&NodeId(relay.id)))
-            .filter_map(|relay| {
-                let url = relay.profile.peer_url.parse().ok().filter(is_usable)?;
-                Some((NodeId(relay.id), (NodeId(relay.profile.member), url)))
-            })
-            .collect();
-        let is_wanted = |peer: &_, url: &Url| wanted.get(peer).is_some_and(|(_, now)| now == url);
-        for (peer, (_, dialers)) in (self.relays).extract_if(|peer, (url, _)| !is_wanted(peer, url))
-        {
-            dialers.iter().for_each(AbortHandle::abort);
-            self.tasks.directory.remove(peer);
-            let links = self.links.iter();
-            let ours = links.filter(|(slot, _)| slot.peer == peer && slot.dialled);
-            ours.for_each(|(_, link)| link.close());
-        }
-        for (peer, (member, url)) in wanted {
-            if !self.relays.contains_key(&peer) {
-                let dialers = self.spawn_dialers(Some((peer, member)), std::slice::from_ref(&url));
-                self.relays.insert(peer, (url, dialers));
             }
         }
     }

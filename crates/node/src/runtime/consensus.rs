@@ -199,8 +199,6 @@ impl Consensus {
         if let Some((lag, has_clients)) = self.shared.front_end.lag.lock().take() {
             self.driver.core.report_front_end(lag, has_clients);
             (self.driver.core).report_clients(*self.shared.front_end.clients.lock());
-            let queue = (self.shared.metrics.queueing).standing(std::time::Instant::now());
-            self.driver.core.report_network_queue(queue);
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
         self.shared.date_entries_of(&mut self.driver.core);
@@ -228,7 +226,6 @@ impl Consensus {
         if !Arc::ptr_eq(&self.topology, core.topology()) {
             self.topology = core.topology().clone();
             *shared.consensus.topology.lock() = self.topology.clone();
-            self.mesh.set_relays(core.relays());
         }
         standing
     }

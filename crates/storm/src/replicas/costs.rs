@@ -29,8 +29,6 @@ pub const STEAL_SECONDS: u32 = 3;
 
 /// What a node can send if its host withholds nothing. The network takes CPU, so this is what steal cuts.
 pub const LINK_BYTES_PER_SECOND: f64 = 130e6;
-/// The log's bytes for each second that applying its writes and renewals takes.
-pub const LOG_BYTES_PER_APPLY_SECOND: f64 = 40e6;
 /// The lists that one start reads.
 pub const LIST_BYTES: f64 = 150e3;
 /// The events that each running client gets for each write of another's start, on average.

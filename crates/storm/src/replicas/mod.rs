@@ -9,7 +9,7 @@
 //!      ^------------------------------------------------------------------------'
 //! ```
 //!
-//! Where hosts withhold CPU, it also keeps each node's link, and the tiers through which the log passes.
+//! Where hosts withhold CPU, it also keeps each node's link.
 //!
 //! The decisions are the shipped code's. Admission, write credit and its shares, the fair queue, slack,
 //! repeated renewals and placement come from `tidewater-flow`. The lag monitor, the table of health,
@@ -52,10 +52,6 @@ pub struct Setting {
 /// The rules that keep a fleet going behind starved replicas, so that each can be left out.
 #[derive(Clone, Copy, Debug)]
 pub struct Relief {
-    pub demotes_slow_relays: bool,
-    /// Replicas leave a slow relay early, and catch up before they go to another.
-    pub leaves_relays_early: bool,
-    pub feeds_own_replicas_first: bool,
     /// A replica that has stopped serving catches up well before it begins again.
     pub resumes_late: bool,
     /// A replica that does not serve tells sessions to try another at once.
@@ -70,9 +66,6 @@ impl Relief {
 
     const fn with_each(is_on: bool) -> Self {
         Self {
-            demotes_slow_relays: is_on,
-            leaves_relays_early: is_on,
-            feeds_own_replicas_first: is_on,
             resumes_late: is_on,
             hurries_sessions: is_on,
             leaves_long_lines: is_on,
@@ -88,8 +81,6 @@ pub struct Outcome {
     pub never_ready: usize,
     /// Live instances whose lease ran out.
     pub sessions_lost: usize,
-    /// Times that a replica left a relay for feeding it too slowly.
-    pub relays_left: u64,
     /// How long after the TTL the last dead lease's end was committed, if it was.
     pub expiry_late: Option<Duration>,
     /// Times that a replica stopped serving and sent all its clients away.
@@ -106,8 +97,8 @@ impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "ready p50 {:.2?}, p99 {:.2?}, {} never ready, {} sessions lost, {} relays left, ",
-            self.ready_p50, self.ready_p99, self.never_ready, self.sessions_lost, self.relays_left
+            "ready p50 {:.2?}, p99 {:.2?}, {} never ready, {} sessions lost, ",
+            self.ready_p50, self.ready_p99, self.never_ready, self.sessions_lost
         )?;
         match self.expiry_late {
             Some(late) => write!(f, "expiry {late:.1?} late, ")?,

@@ -39,12 +39,6 @@ pub struct Entry {
     pub start_writes: u32,
 }
 
-impl Entry {
-    pub fn bytes(&self) -> f64 {
-        (self.apply_cost - self.expiry_cost).as_secs_f64() * costs::LOG_BYTES_PER_APPLY_SECOND
-    }
-}
-
 /// Something that is answered once the node has applied an entry.
 pub enum Round {
     /// A background put has no connection.
@@ -220,10 +214,8 @@ impl Node {
             None => (self.lag.apply, self.apply_progress) = (Duration::ZERO, Duration::ZERO),
         }
         while let Some((_, round)) = self.rounds.pop_front_if(|(index, _)| *index < self.applied) {
-            self.answers.push_back((
-                now + self.lag.front_end + self.link.transit.network_queue,
-                round,
-            ));
+            self.answers
+                .push_back((now + self.lag.front_end + self.link.queue, round));
         }
     }
 
@@ -290,11 +282,6 @@ impl Node {
             is_serving: self.is_serving,
             is_slow: is_replica && self.lag.is_slow(now),
             is_strained: is_replica && self.lag.is_strained(now),
-            source: self.link.source.map(|it| it as u64),
-            wants_assignment: is_replica,
-            assigned_source: self.link.place.map(|it| it as u64),
-            transit_delay_ms: self.link.transit.delay_ms(),
-            shunned_relay: self.link.shunned(now).map(|it| it as u64),
             ..Listing::default()
         }
         .with_reading(self.reading)

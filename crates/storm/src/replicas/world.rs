@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_consensus::{LeaseClock, Listing, Serve, Timing, arrange_tiers};
+use tidewater_consensus::{LeaseClock, Listing, Serve, Timing};
 use tidewater_flow::{Turn, credit::Grant};
 use tidewater_wire::NodeId;
 
@@ -129,7 +129,6 @@ impl World {
         if let Some(withheld) = setting.withheld {
             world.starve_links(withheld);
             world.share_topology();
-            (world.nodes.iter_mut()).for_each(|node| node.link.source = node.link.place);
         }
         world
     }
@@ -180,12 +179,7 @@ impl World {
             .filter(|&node| !self.nodes[node].is_dead)
             .collect();
         let writers = live.len() as u32;
-        let is_choosing_sources =
-            self.setting.withheld.is_some() && step.is_multiple_of(steps_in(HEARTBEAT));
         for node in live {
-            if is_choosing_sources && node >= VOTERS {
-                self.choose_source(node);
-            }
             self.carry(node);
             self.nodes[node].work(&self.log, self.now);
             self.judge_health(node);
@@ -298,11 +292,6 @@ impl World {
         let mut topology = Vec::from_iter(live.map(|index| self.nodes[index].listing(index, now)));
         let is_crowded = Listing::judge_slowness(&mut topology);
         Listing::review_permits(&mut topology, &self.topology, VOTERS, |_| false);
-        if !self.setting.relief.demotes_slow_relays {
-            (topology.iter_mut())
-                .for_each(|it| (it.transit_delay_ms, it.shunned_relay) = (0, None));
-        }
-        arrange_tiers(&mut topology, NodeId(self.leader as u64));
         for own in &topology {
             let node = &mut self.nodes[own.id as usize];
             if is_crowded {
@@ -310,7 +299,6 @@ impl World {
             }
             node.is_stopped = own.is_stopped();
             node.lag.is_slow_replica = own.is_slow && !own.is_needed;
-            node.link.place = own.assigned_source.map(|id| id as usize);
             if self.setting.shares_by_demand {
                 node.demand = own.demand(&topology);
             }
@@ -357,13 +345,7 @@ impl World {
             let late = instant.checked_duration_since(shard.tick_due());
             if let Some(late) = late.filter(|&late| late >= node.lag.front_end) {
                 let busy = (self.policy.flow.tick + late).mul_f64(node.utilization);
-                shard.tick(
-                    instant,
-                    node.link.transit.network_queue,
-                    node.lag.apply,
-                    busy,
-                    is_busy,
-                );
+                shard.tick(instant, node.link.queue, node.lag.apply, busy, is_busy);
             }
             while shard.pass(instant, &mut turns).is_none() {}
         }

@@ -36,26 +36,17 @@ fn fed_by(sources: &BTreeMap<String, String>, source: &str) -> usize {
 }
 
 #[tokio::test]
-async fn replicas_form_tiers_that_any_node_shows_and_mend_them() {
+async fn any_node_shows_the_replicas_and_the_rest_go_on_when_one_dies() {
     let mut cluster = start(1, 6).await;
-    let mut shown = BTreeMap::new();
-    eventually(async || {
-        shown = sources(&cluster, 6);
-        shown.len() == 6 && fed_by(&shown, "n1") == 4
-    })
-    .await;
-
-    let is_relay = |&node: &usize| fed_by(&shown, &cluster.name(node)) > 0;
-    let relay = (1..=6).find(is_relay).unwrap();
-    cluster.kill(relay).unwrap();
+    eventually(async || fed_by(&sources(&cluster, 6), "n1") == 6).await;
+    cluster.kill(1).unwrap();
     eventually(async || {
         let shown = sources(&cluster, 0);
-        let lives = |name: &String| name == "n1" || shown.contains_key(name);
-        shown.len() == 5 && fed_by(&shown, "n1") == 4 && shown.values().all(lives)
+        shown.len() == 5 && fed_by(&shown, "n1") == 5
     })
     .await;
     let written = cluster.client_of(&[0]).put("k", "v").await.unwrap();
-    for node in (1..=6).filter(|&node| node != relay) {
+    for node in 2..=6 {
         let read = cluster.client_of(&[node]).list(prefix("k")).await.unwrap();
         assert_eq!(read.entries[0].mod_revision, written.0);
     }
