@@ -8,6 +8,7 @@ Written by `scripts/index-journal.py`.
 | [Admission](../admission.md) | Work waits where it is cheapest to keep; see one design for overload | superseded |
 | [One greedy client and a bystander](../bad-neighbours.md) | Measures what one greedy client costs a bystander | current |
 | [Why a full link collapsed, and what stops it](../collapse.md) | Explains why three voters with full links never recovered | current |
+| [Write credit must not take an expiry for a flood](../credit-in-an-expiry.md) | A large fleet's windows tolerate more delay, and one slow voter cannot set a rate below what its restart needs | current |
 | [What a node does when its network is full](../full-network.md) | A node times the queue on its link; see one design for overload | superseded |
 | [Distance and jitter are not overload](../longer-paths.md) | Discounting a level delay was removed, since a full queue that drops packets is level too | rejected |
 | [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |

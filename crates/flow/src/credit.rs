@@ -45,6 +45,11 @@ const ROUND_WRITES: usize = SHARD_WRITES / 4;
 /// for a larger one, but only by half, since the leader must be able to queue it.
 const BUDGET_FLEET_SIZE: u64 = 400_000;
 
+/// A fleet's expiry and renewals delay writes too, whatever the windows are. So beyond this size the delay
+/// that is tolerated grows in proportion, up to so many times. The budget still bounds what writes can add.
+const PATIENT_FLEET_SIZE: u64 = 100_000;
+const MOST_PATIENCE: f64 = 5.0;
+
 /// The values that a write keeps count as its bytes, up to this much. Such a write already leaves
 /// alone, and a heavier one would find no room in a queue that others use.
 pub const MOST_KEPT_BYTES: usize = 16 << 20;
@@ -305,7 +310,9 @@ impl Credit {
 
     fn resize(&mut self, quickest: Duration) {
         let parts = self.tuning.parts as f64;
-        if quickest <= self.baseline.max(self.path) + self.tuning.tolerated {
+        let patience = self.grant.fleet_size as f64 / PATIENT_FLEET_SIZE as f64;
+        let tolerated = (self.tuning.tolerated).mul_f64(patience.clamp(1.0, MOST_PATIENCE));
+        if quickest <= self.baseline.max(self.path) + tolerated {
             self.window_parts = (self.window_parts + self.window_parts.min(1.0)).min(parts);
         } else if self.window_parts > 1.0 / parts {
             self.window_parts = (self.window_parts / 2.0).max(1.0 / parts);

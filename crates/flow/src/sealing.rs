@@ -22,7 +22,8 @@ const LONGEST_HEALTHY_CHECKPOINT: Duration = Duration::from_secs(5);
 const LEAST_RATE_FOR_CHECKPOINTS: u64 = 8 << 20;
 /// For a larger fleet it allows this much for each lease, about twice what a restart in 30 s writes.
 const LEAST_RATE_PER_LEASE: u64 = 200;
-/// A voter may slow the others to this, which is some 35,000 small puts a second.
+/// A voter may slow the others to this, which is some 35,000 small puts a second, or to a larger fleet's
+/// rate for each lease. In that fleet's expiry one slow voter would otherwise hold up every start.
 const LEAST_ASKED_RATE: u64 = 20 << 20;
 
 /// The history that is only in memory, or the log that no checkpoint covers.
@@ -84,7 +85,7 @@ impl Sealing {
             healthy
                 .filter_map(|(rate, _)| rate)
                 .min()?
-                .max(LEAST_ASKED_RATE),
+                .max(LEAST_ASKED_RATE.max(self.fleet_size * LEAST_RATE_PER_LEASE)),
         )
     }
 
@@ -205,5 +206,24 @@ mod tests {
         assert!(flood(u64::MAX / 2, Sealing::asked_rate).1 > FLOOD * 9 / 10);
         let (_, own) = flood(u64::MAX / 2, Sealing::rate);
         assert!((LEAST_RATE_FOR_CHECKPOINTS..2 * LEAST_RATE_FOR_CHECKPOINTS).contains(&own));
+    }
+
+    #[test]
+    fn a_voter_that_is_out_of_room_does_not_slow_a_large_fleets_restart() {
+        let asked = |fleet_size| {
+            let mut sealing = Sealing {
+                fleet_size,
+                ..Sealing::default()
+            };
+            sealing.observe(SAMPLE_INTERVAL, || Unsealed {
+                bytes: 1 << 30,
+                is_due: true,
+                room: Some(0),
+            });
+            assert_eq!(sealing.rate(), Some(0));
+            sealing.asked_rate()
+        };
+        assert_eq!(asked(40_000), Some(LEAST_ASKED_RATE));
+        assert_eq!(asked(400_000), Some(80_000_000));
     }
 }

@@ -67,9 +67,6 @@ impl From<Join> for LeasedTxn {
                     || compare.result != i32::from(CompareResult::Less)
                     || compare.target_union != Some(TargetUnion::ModRevision(OF_THE_GRANT))
             });
-            if txn.compare.is_empty() {
-                txn.failure.clear();
-            }
             for op in txn.success.iter_mut().chain(&mut txn.failure) {
                 if let Some(Request::RequestTxn(nested)) = &mut op.request {
                     shorten(nested);

@@ -360,3 +360,29 @@ fn outrun_readers_hold_a_flood_to_what_they_can_take() {
     assert!(outrun(1) > 100 * MIB);
     assert!((MIB..3 * MIB).contains(&outrun(2)), "{}", outrun(2));
 }
+
+#[test]
+fn a_large_fleets_own_delay_leaves_the_window_alone() {
+    let is_window_whole = |fleet_size, trip_ms| {
+        let mut now = Instant::now();
+        let mut credit = Credit::new(Tuning::DEFAULT, now);
+        credit.set_grant(Grant {
+            nodes: 16,
+            rate: None,
+            fleet_size,
+        });
+        let whole = credit.gauges().window;
+        let mut queue = FairQueue::new(crate::fair_queue::Tuning::DEFAULT);
+        (0..3).all(|_| {
+            assert!(queue.push(&Default::default(), (), 500, now).is_ok());
+            let (loan, _) = credit.take_round(0, &mut queue, now).unwrap();
+            now += Duration::from_millis(trip_ms);
+            credit.repay(loan, now);
+            credit.gauges().window == whole
+        })
+    };
+    assert!(is_window_whole(400_000, 700));
+    assert!(!is_window_whole(400_000, 900));
+    assert!(!is_window_whole(100_000, 300));
+    assert!(!is_window_whole(10_000_000, 1100));
+}
