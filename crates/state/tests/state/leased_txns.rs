@@ -171,6 +171,20 @@ fn a_repeat_bars_earlier_attempts_for_two_minutes_even_once_its_lease_has_ended(
     store.apply_as(&bob, attempt(0)).unwrap();
 }
 
+/// Whoever may read an election can learn the ids of its joins.
+#[test]
+fn a_repeat_bars_no_other_users_join() {
+    let (mut store, bob) = limited();
+    let lease = lease_of(store.apply_as(&bob, attempt(0)));
+    let cy = add_user(&mut store, "cy", None);
+    let Op::LeasedTxn(mut bar) = attempt(u32::MAX) else {
+        unreachable!()
+    };
+    (bar.txn, bar.witnesses) = (txn([], []), Vec::new());
+    store.apply_as(&cy, Op::LeasedTxn(bar)).unwrap();
+    assert_eq!(lease_of(store.apply_as(&bob, attempt(1))), lease);
+}
+
 #[test]
 fn a_restore_waits_out_the_ttl_of_a_candidacy_that_has_ended() {
     let mut store = Store::default();

@@ -35,7 +35,7 @@ use crate::{
 
 /// Readers get the lock after this much work.
 const SLICE_WORK: u64 = 300_000;
-/// One that is awake and waits gets it after this much, so that a stream of them cannot halve apply's pace.
+/// One that is awake and waits gets it after this much, unless earlier ones have had their share.
 const LEAST_SLICE_WORK: u64 = 20_000;
 /// A slice while puts are queued, whose work several threads share.
 const PARALLEL_SLICE_WORK: u64 = 8 * SLICE_WORK;
@@ -158,7 +158,7 @@ impl Applier {
             growth: Growth::default(),
             work: ENTRY_WORK,
             work_at_slice: 0,
-            work_at_readers: 0,
+            readers_turn: LEAST_SLICE_WORK,
             await_history: &await_history,
         };
         // Loading a state is no work of the log's.
@@ -289,7 +289,8 @@ struct Writer<'a> {
     growth: Growth,
     work: u64,
     work_at_slice: u64,
-    work_at_readers: u64,
+    /// The work from which a spinning reader is let in.
+    readers_turn: u64,
     await_history: &'a dyn Fn(),
 }
 
@@ -397,15 +398,15 @@ impl Writer<'_> {
         if self.work - self.work_at_slice >= slice {
             self.work_at_slice = self.work;
             self.publish();
-            self.work_at_readers = self.work;
+            self.readers_turn = self.readers_turn.max(self.work + LEAST_SLICE_WORK);
             RwLockWriteGuard::bump(&mut self.state);
-        } else if self.work - self.work_at_readers >= LEAST_SLICE_WORK
+        } else if self.work >= self.readers_turn
             && self.parallel.queued() == 0
             && self.store.apply.state.has_spinning_readers()
         {
-            self.work_at_readers = self.work;
             self.publish();
-            self.store.apply.state.let_readers_in(&mut self.state);
+            let owed = self.store.apply.state.let_readers_in(&mut self.state);
+            self.readers_turn = self.work + LEAST_SLICE_WORK.max(owed.as_nanos() as u64);
         }
     }
 

@@ -14,6 +14,8 @@ use tidewater_state::State;
 
 /// Several commands, or a few small reads.
 const SPIN: Duration = Duration::from_micros(80);
+/// Apply works this many times as long as it waited for readers, before it waits for more.
+const APPLYS_SHARE: u32 = 8;
 
 pub(crate) struct StateLock {
     state: RwLock<State>,
@@ -56,8 +58,13 @@ impl StateLock {
     }
 
     /// Those that sleep may miss this chance. Bumping the guard gives them theirs.
-    pub fn let_readers_in(&self, guard: &mut RwLockWriteGuard<'_, State>) {
+    ///
+    /// Returns how long to work before the next time. Readers may come without a break, and one that has lost
+    /// its core seems to spin until it gets it back.
+    pub fn let_readers_in(&self, guard: &mut RwLockWriteGuard<'_, State>) -> Duration {
+        let began = Instant::now();
         RwLockWriteGuard::unlocked(guard, || self.await_readers());
+        began.elapsed() * APPLYS_SHARE
     }
 
     fn await_readers(&self) {
@@ -74,5 +81,18 @@ fn spin_for<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
             return found;
         }
         (0..8).for_each(|_| std::hint::spin_loop());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiting_for_a_reader_that_has_lost_its_core_earns_apply_a_longer_turn() {
+        let lock = StateLock::new(State::default());
+        let mut guard = lock.write();
+        lock.spinning_readers.fetch_add(1, Relaxed);
+        assert!(lock.let_readers_in(&mut guard) > 4 * SPIN);
     }
 }
