@@ -237,7 +237,7 @@ impl Announcer {
                 Txn::new().when(condition),
             )
         };
-        if self.ghosts.load(Relaxed) > 0
+        while self.ghosts.load(Relaxed) > 0
             && let Some(entry) = client.get(&self.key).await?
             && entry.value == self.value
             && ![lease.id.0, former.id.0].contains(&entry.lease)
@@ -245,7 +245,11 @@ impl Announcer {
             // Only so often, or two processes with one id would fight without end.
             self.ghosts.fetch_sub(1, Relaxed);
             let seen = Revision(entry.mod_revision);
-            return self.announce(client, session, seen, Txn::new()).await;
+            match self.announce(client, session, seen, Txn::new()).await? {
+                // Another attempt may have landed meanwhile, and no later change need follow.
+                Entry::Theirs(..) => {}
+                entry => return Ok(entry),
+            }
         }
         let is_restored = lease.cluster() != former.cluster() && !was_replaced;
         let is_inherited =
