@@ -16,7 +16,12 @@ use tidewater_wire::{
     },
 };
 
-use crate::{Caller, Reply, State, Terms, repeats::Repeat, validate::require, write::Output};
+use crate::{
+    Caller, Reply, State, Terms,
+    repeats::{Repeat, join_of},
+    validate::require,
+    write::Output,
+};
 
 /// A node refuses to propose the command with this, while some member could not read it.
 pub const NO_LEASED_TXNS: Status = Status::constant(
@@ -116,7 +121,7 @@ impl State {
             ttl: command.ttl,
         };
         self.check_grant(caller, &request)?;
-        let (join, attempt) = (command.id, command.attempt);
+        let (join, attempt) = (join_of(caller, command.id), command.attempt);
         require(!self.repeats.bars(join, attempt), JOIN_SUPERSEDED)?;
         let earlier = self.witnessed_lease(caller, &command.witnesses)?;
         let (last_picked, revision) = (self.leases.last_picked, self.revision);
@@ -139,7 +144,7 @@ impl State {
             self.renew(lease, Terms { lengthens, ..terms });
         }
         let at_ms = self.leases.now_ms();
-        if join != 0 && attempt > 0 {
+        if command.id != 0 && attempt > 0 {
             self.repeats.note(Repeat {
                 join,
                 attempt,

@@ -4,12 +4,19 @@
 
 use imbl::{OrdMap, Vector};
 use prost::Message;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{Caller, tenants::user_of};
 
 /// By the lease clock. The libraries expect an unanswered join for as long.
 const KEPT_MS: u64 = 120_000;
 /// They take about 80 bytes each in memory, and 16 in a checkpoint.
 const MAX_KEPT: usize = 1 << 17;
+
+/// What a join is noted as. Its `id` shows in its candidacies, so the same one is another join for another user.
+pub(crate) fn join_of(caller: &Caller, id: u64) -> u64 {
+    user_of(caller).map_or(id, |user| xxh3_64_with_seed(user.as_bytes(), id))
+}
 
 #[derive(Clone, Copy, PartialEq, Message)]
 pub(crate) struct Repeat {

@@ -177,7 +177,7 @@ impl TenantLimits {
     }
 }
 
-fn user_of(caller: &Caller) -> Option<&Arc<str>> {
+pub(crate) fn user_of(caller: &Caller) -> Option<&Arc<str>> {
     match caller {
         Caller::Token { user, .. } | Caller::Certificate { user } => Some(user),
         Caller::Anonymous | Caller::Server => None,
