@@ -48,6 +48,8 @@ On separate machines the joins of `Attach` took about 40 µs each, and the helpe
 
 With the stock start on one thread, at 400,000, apply took 17.2 s before and 17.3 s after.
 
+Apply would wait up to 80 µs for readers after every 20 µs of work, if they came without a break or one lost its core while it spun. So it now works eight times as long as it has waited. That is reasoned: puts beside lists, on one and two cores, took 1.3 to 2.1 µs of apply each both at `12a4816d` and without this bound.
+
 ## Wrong guesses
 
 - That a large fleet's entries should be further apart: 5 ns for each lease, or 2 ms at 400,000. In two pairs, with the cores swapped, consensus took 6.5 and 7.4 s against 7.1 and 9.0. But apply saved nothing, and the expiry was 9.5 and 3.4 s late against 4.5 and 1.8. [It was taken out](patches/gap-by-fleet.patch), though the other pairs here had it. A real network spaces entries anyway.
