@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 
 use crate::{
     drill::verdicts::{leader, outcome, until},
-    support::{TestCluster, fail, prefix, status, succeed, tidewater},
+    support::{TestCluster, eventually, fail, prefix, status, succeed, tidewater},
 };
 
 const FLEET: &str = r#"
@@ -51,10 +51,15 @@ fn like(folder: &Path, profile: &str, options: &str) -> std::process::Command {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fleet_is_described_through_a_failover_and_its_cluster_is_not_searched() {
     let mut cluster = TestCluster::start(3).await;
+    let client = cluster.client();
+    eventually(async || {
+        let list: pb::MemberListResponse = client.read(Method::MemberList, &()).await.unwrap();
+        list.members.iter().all(|it| !it.client_ur_ls.is_empty())
+    })
+    .await;
     let complaint = fail(&mut cluster.tidewater(&["profile"]), 1);
     assert!(complaint.contains("no fleet"), "{complaint}");
 
-    let client = cluster.client();
     for number in 0..10 {
         let (config, data) = (
             format!("/secret/config/{number}"),
