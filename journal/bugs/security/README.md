@@ -7,6 +7,7 @@ Written by `scripts/index-journal.py`.
 | [Dependencies had open advisories](advisories.md) | One dependency was updated, one advisory cannot be reached, and Go's need a newer toolchain | current |
 | [Another local user steered the membership](another-users-refusal.md) | A refusal counts only if its socket belongs to this user | current |
 | [The audit stream could be drowned, or blamed the wrong user](audit-records.md) | Malformed calls and strangers' denials are recorded as what they are | current |
+| [`auth apply` failed on its own step](auth-apply-met-its-own-step.md) | a step is repeated until it is answered, and "already done" after an unanswered attempt counts as done | current |
 | [Certificates and tokens that passed outside their dates](certificates-and-tokens-outlived.md) | A certificate's dates are waived only as far as the clock is shown to be wrong | current |
 | [Voters with certificates replicated in the clear](certificates-beside-plain-urls.md) | A node with peer certificates dials every peer by TLS. Security has the steps for the switch | current |
 | [Company certificates worked with etcd and not here](company-certificates.md) | Tidewater validates certificate paths itself, by Go's rules | current |

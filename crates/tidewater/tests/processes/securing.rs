@@ -2,6 +2,12 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
 
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+    task::spawn_blocking,
+};
+
 use crate::support::*;
 
 /// Runs a line of the shell in `folder`, with `tidewater` on its path.
@@ -100,6 +106,61 @@ async fn a_planned_cluster_is_secured_by_a_file_that_can_be_applied_again() {
     assert_eq!(succeed(&mut by("billing", "get /billing/rate")), "3");
     fail(&mut by("billing", "put /billing/rate 4"), 1);
     assert_eq!(succeed(&mut by("root", "role list")), "pay\nroot\n");
+}
+
+/// Passes traffic on until the client names the user. Returns that part, which the node has not got.
+async fn hold_back_the_user(client: &mut TcpStream, node: &mut TcpStream) -> Vec<u8> {
+    let ((mut from_client, mut to_client), (mut from_node, mut to_node)) =
+        (client.split(), node.split());
+    let send = async {
+        loop {
+            let mut part = Vec::with_capacity(1 << 16);
+            assert_ne!(from_client.read_buf(&mut part).await.unwrap(), 0);
+            if part.windows(9).any(|it| it == b"latecomer") {
+                return part;
+            }
+            to_node.write_all(&part).await.unwrap();
+        }
+    };
+    tokio::select! {
+        part = soon(send) => part,
+        ended = copy(&mut from_node, &mut to_client) => panic!("{ended:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_step_that_takes_effect_just_before_its_repeat_counts_as_taken() {
+    let cluster = TestCluster::start(1).await;
+    let (dir, address) = (cluster.dir(), cluster.client_address(0));
+    fs::write(dir.join("secret"), "open sesame").unwrap();
+    let rules = "[users.latecomer]\n[users.root]\npassword-file = 'secret'";
+    fs::write(dir.join("roles.toml"), rules).unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let line = "tidewater auth apply roles.toml --timeout=1m --endpoints";
+    let planned = succeed(&mut shell(dir, &format!("{line} {address} --dry-run")));
+    let mut apply = shell(dir, &format!("{line} {}", relay.local_addr().unwrap()));
+    let applied = spawn_blocking(move || succeed(&mut apply));
+
+    let attempt = async || {
+        let (mut client, _) = soon(relay.accept()).await.unwrap();
+        let mut node = TcpStream::connect(address).await.unwrap();
+        let part = hold_back_the_user(&mut client, &mut node).await;
+        (client, node, part)
+    };
+    let (broken, mut first, part) = attempt().await;
+    drop(broken);
+    let (mut client, mut second, repeat) = attempt().await;
+    first.write_all(&part).await.unwrap();
+    eventually(async || cluster.run(&["user", "list"]).contains("latecomer")).await;
+    second.write_all(&repeat).await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut second).await });
+            client = relay.accept().await.unwrap().0;
+            second = TcpStream::connect(address).await.unwrap();
+        }
+    });
+    assert_eq!(applied.await.unwrap(), planned);
 }
 
 #[tokio::test]

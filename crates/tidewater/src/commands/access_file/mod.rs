@@ -7,13 +7,10 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tidewater_client::{Client, Error};
+use tidewater_client::Client;
 
 use self::steps::Rules;
 use crate::{connect::ConnectArgs, output::Format};
-
-/// The rules are read again so many times after a step whose outcome is unknown.
-const TRIES: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct ApplyArgs {
@@ -35,35 +32,26 @@ pub async fn apply(
 ) -> anyhow::Result<ExitCode> {
     let wanted =
         file::read(&args.file).with_context(|| format!("cannot use {}", args.file.display()))?;
-    let mut tries = 0;
-    'reading: loop {
-        tries += 1;
-        let present = Rules::read(client).await?;
+    let present = Rules::read(client).await?;
+    ensure!(
+        connect.has_certificate() || present.has_root() || wanted.passwords.contains_key("root"),
+        "root could never log in: connect with a certificate, or give [users.root] a password-file"
+    );
+    if let Some(caller) = connect.user_name() {
         ensure!(
-            connect.has_certificate()
-                || present.has_root()
-                || wanted.passwords.contains_key("root"),
-            "root could never log in: connect with a certificate, or give [users.root] a password-file"
+            !present.would_demote(&caller, &wanted, args.prune),
+            "{caller:?} would lose the root role, and could not finish: give it that role in the file, or connect as root"
         );
-        if let Some(caller) = connect.user_name() {
-            ensure!(
-                !present.would_demote(&caller, &wanted, args.prune),
-                "{caller:?} would lose the root role, and could not finish: give it that role in the file, or connect as root"
-            );
-        }
-        let steps = present.steps_to(&wanted, args.prune);
-        if steps.is_empty() {
-            eprintln!("nothing {}to change", if tries > 1 { "more " } else { "" });
-        }
-        for step in steps {
-            if !args.dry_run {
-                match step.take(client).await {
-                    Err(Error::OutcomeUnknown(_)) if tries < TRIES => continue 'reading,
-                    outcome => outcome.with_context(|| format!("cannot {}", step.text))?,
-                }
-            }
-            format.confirm(|| step.text.clone(), || json!({ "step": step.text }));
-        }
-        return Ok(ExitCode::SUCCESS);
     }
+    let steps = present.steps_to(&wanted, args.prune);
+    if steps.is_empty() {
+        eprintln!("nothing to change");
+    }
+    for step in steps {
+        if !args.dry_run {
+            (step.take(client).await).with_context(|| format!("cannot {}", step.text))?;
+        }
+        format.confirm(|| step.text.clone(), || json!({ "step": step.text }));
+    }
+    Ok(ExitCode::SUCCESS)
 }

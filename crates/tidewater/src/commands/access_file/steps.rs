@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use prost::Message;
 use tidewater_client::{
     Client, Error,
-    wire::{Method, authpb, pb},
+    wire::{Method, Status, authpb, errors, pb},
 };
 
 use super::file::{Permissions, ROOT, Wanted};
@@ -218,18 +219,35 @@ impl Rules {
 }
 
 impl Step {
+    #[rustfmt::skip]
     pub async fn take(&self, client: &Client) -> Result<(), Error> {
+        use {Method::*, errors::*};
         match &self.request {
-            Request::AddRole(request) => client.write(Method::RoleAdd, request).await,
-            Request::Permit(request) => client.write(Method::RoleGrantPermission, request).await,
-            Request::Forbid(request) => client.write(Method::RoleRevokePermission, request).await,
-            Request::DeleteRole(request) => client.write(Method::RoleDelete, request).await,
-            Request::AddUser(request) => client.write(Method::UserAdd, request).await,
-            Request::Give(request) => client.write(Method::UserGrantRole, request).await,
-            Request::Take(request) => client.write(Method::UserRevokeRole, request).await,
-            Request::DeleteUser(request) => client.write(Method::UserDelete, request).await,
-            Request::Enable => client.write(Method::AuthEnable, &()).await,
+            Request::AddRole(it) => ensure(client, RoleAdd, it, &[ROLE_EXISTS]).await,
+            Request::Permit(it) => ensure(client, RoleGrantPermission, it, &[]).await,
+            Request::Forbid(it) => ensure(client, RoleRevokePermission, it, &[PERMISSION_NOT_GRANTED]).await,
+            Request::DeleteRole(it) => ensure(client, RoleDelete, it, &[ROLE_NOT_FOUND]).await,
+            Request::AddUser(it) => ensure(client, UserAdd, it, &[USER_EXISTS]).await,
+            Request::Give(it) => ensure(client, UserGrantRole, it, &[]).await,
+            Request::Take(it) => ensure(client, UserRevokeRole, it, &[ROLE_NOT_GRANTED]).await,
+            Request::DeleteUser(it) => ensure(client, UserDelete, it, &[USER_NOT_FOUND]).await,
+            // Nobody is turned away until it is enabled.
+            Request::Enable => ensure(client, AuthEnable, &(), &[USER_EMPTY, PERMISSION_DENIED]).await,
         }
+    }
+}
+
+/// Repeats a call until it is answered. An unanswered attempt may take effect at any later time,
+/// and the repeat then fails with one of `already_done`.
+async fn ensure(
+    client: &Client,
+    method: Method,
+    request: &impl Message,
+    already_done: &[Status],
+) -> Result<(), Error> {
+    match client.write_repeatably(method, request).await {
+        Err(Error::OutcomeUnknown(last)) if already_done.iter().any(|it| last.is(it)) => Ok(()),
+        outcome => outcome,
     }
 }
 
