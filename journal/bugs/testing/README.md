@@ -7,6 +7,7 @@ Written by `scripts/index-journal.py`.
 | [The drill deleted other people's keys](drill-deleted-keys.md) | The drill deletes only its own keys | current |
 | [The drill's Go-like client raised false alarms in partitions](drill-false-alarm.md) | The Go-like client now reopens its renewal stream and each watch stream separately | current |
 | [The drill's client kept a cluster overloaded](drill-fed-the-overload.md) | Three faults in the drill's client turned one move into an endless series | current |
+| [The drill counted a put that it never sent as unacknowledged](drill-lost-its-last-put.md) | a put that falls due as the run ends is dropped | current |
 | [The drill passed a store whose views could not be read](drill-passed-an-unreadable-view.md) | An update that cannot be applied fails the check of views | current |
 | [The drill passed without its fault, and failed for its own hunger](drill-verdicts.md) | The drill looks for the fault, and has a third verdict that excuses only lateness | current |
 | [Bugs found by the black-box fault test](early-fault-test.md) | A table of early bugs, with their tests | current |

@@ -1,7 +1,7 @@
 //! The writes that go on whatever the fleet does: data, config keys and the global key.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc::{self, RecvTimeoutError, TryRecvError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -109,6 +109,10 @@ impl Writer {
                     return;
                 }
                 let Ok(room) = writer.room.clone().try_acquire_owned() else {
+                    // `finish` takes all the room, and may have begun since this put fell due.
+                    if stopped.try_recv() == Err(TryRecvError::Disconnected) {
+                        return;
+                    }
                     writer.log.lock().failed += 1;
                     continue;
                 };
