@@ -1,6 +1,6 @@
 # Headroom: how many times its fleet a cluster holds
 
-> Area: operations. Status: current. Result: `profile` and `drill --find-limit` came within 21% of real Go clients in four cases, with an allowance that was fitted to those four.
+> Area: operations. Status: current. Result: `profile` and `drill --find-limit` came within 14% of real Go clients in four cases on small clusters.
 
 **Problem.** Whoever approves a move asks whether the cluster will survive *their* blip. The drill played only its own fleet, at one size, and said nothing of a given cluster's resources.
 
@@ -22,15 +22,16 @@
 `scripts/bench-headroom.py`: five voters with a tenth of a core each, or links of 2,000 packets a second; a ramp of 12 s; held means ready within 5 s. One run each, on two cores of a machine with a load average near 60.
 *Usual* is gofleet's fleet with three endpoints each. *Heavy* has five, a TTL of 5 s, services of 20, values of 2,000 bytes and 7 watches.
 
-| Fleet, limit | The drill held; did not | Real clients held; did not | Raw error | With the allowance | Resource named |
-|---|---|---|---|---|---|
-| Usual, CPU | 673; 734 | 590; 673 | +14% | +3% | CPU |
-| Heavy, link | 436; 476 | 382; 436 | +14% | +3% | Network |
-| Usual, link, two down | 336; 367 | 294; 336 | +14% | +3% | Network |
-| Heavy, CPU, two down | 367; 400 | 418; 477 | −12% | −21% | CPU |
+| Fleet, limit | The drill held; did not | Real clients held; did not | Error | Resource named |
+|---|---|---|---|---|
+| Usual, CPU | 673; 734 | 590; 673 | +14% | CPU |
+| Heavy, link | 436; 476 | 382; 436 | +14% | Network |
+| Usual, link, two down | 336; 367 | 294; 336 | +14% | Network |
+| Heavy, CPU, two down | 367; 400 | 418; 477 | −12% | CPU |
 
-The three equal errors are the search's step, not a law: real clients failed at the drill's figure, and held one step below it. The drill's client lacks grpc-go's pings and a header, and the raw figure erred on the unsafe side, so nine tenths are counted. I first took 0.85, for CPU alone. The link then erred as much, and 0.85 put the last row at −26%.
-The last column was worked out from the raw runs. No run has yet checked the allowance on new data, at full size, or with TLS.
+The three equal errors are the search's step, not a law: real clients failed at the drill's figure, and held one step below it. The drill's client lacks grpc-go's pings and a header, so the figure tends to err on the unsafe side. No run has checked it at full size or with TLS.
+
+The command first counted 0.85 of the drill's Go clients, and then 0.9. Both factors were fitted to these four runs and judged on them. With 0.9 the errors were +3%, +3%, +3% and −21%, so the worst was larger than with none. The command now reports what it played, and the manual gives the range.
 
 ## What failed
 

@@ -310,7 +310,7 @@ fn exponent(text: &str) -> Result<f64, String> {
 }
 
 fn times(text: &str) -> Result<f64, String> {
-    number_in(0.1..=10_000.0, text)
+    number_in(1.0..=10_000.0, text)
 }
 
 fn seconds(text: &str) -> Result<Duration, String> {

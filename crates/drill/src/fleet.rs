@@ -74,7 +74,11 @@ impl Shape {
         let bytes = |keys: u32, value: u32| {
             u64::from(keys) * u64::from(value + self.key_padding + KEY_AND_OVERHEAD_BYTES)
         };
+        // A background put replaces a data key's value, perhaps with a larger one.
+        let puts = u64::from(self.put_rate) * (self.warm_up + self.ramp + 3 * self.ttl).as_secs();
+        let growth = self.put_bytes.saturating_sub(self.data_bytes);
         bytes(self.data_keys, self.data_bytes)
+            + puts.min(self.data_keys.into()) * u64::from(growth)
             + bytes(self.config_keys, self.config_bytes)
             + 2 * bytes(self.instances * self.leased_keys, self.value_bytes)
     }

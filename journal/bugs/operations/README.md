@@ -17,6 +17,7 @@ Written by `scripts/index-journal.py`.
 | [A push could be too large to undo](push-too-large-to-undo.md) | Old values have the same limit as new ones, and a record's bytes are claimed from the disk | current |
 | [Two recipes that other tools read differently](recipes-that-other-tools-read-differently.md) | The shipped authorities have a key usage, and the image names its data folder's owner | current |
 | [A rollout deleted a third pod of five](rollout-ended-the-majority.md) | Kubernetes' rolling update is off, and a script evicts one pod at a time | current |
+| [`--find-limit` misjudged the cluster that it was given](search-misjudged-its-cluster.md) | it asks every node for other users, waits for nodes that are down, and counts what its puts add | current |
 | [The second of two upgrades hung at its first node](second-upgrade-hung.md) | The link answers each dropped message with a report that has only this build's format, and says that the node is recovering and not serving | current |
 | [`status` passed dead members, and called a survivor unreachable](status-passed-dead-members.md) | `status` tries each URL until that very member answers | current |
 | [Five steps of the manual failed](steps-of-the-upgrade-guide.md) | Each step was mended, in the code or in the manual | current |

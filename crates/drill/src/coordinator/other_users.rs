@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use tidewater_client::transport::Endpoint;
 use tidewater_wire::{Method, pb};
 use tokio::time::{Instant, sleep};
 
 use super::node_metrics::{self, Metrics};
 use super::pool::Pool;
+use crate::access::Dialer;
 use crate::requests::revision_of;
 
 const LISTEN_FOR: Duration = Duration::from_secs(2);
@@ -30,12 +32,31 @@ pub async fn refuse(pool: &Pool, patience: Duration) -> anyhow::Result<()> {
     }
 }
 
-/// Leases and writes show on any node. Watches and reads show only on those that are listed.
+/// The listed nodes, and the other members, replicas and edges.
+async fn every_node(pool: &Pool) -> anyhow::Result<Dialer> {
+    let request = pb::NodeListRequest {
+        replicas: true,
+        ..Default::default()
+    };
+    let list: pb::MemberListResponse = pool.call(Method::MemberList, &request).await?;
+    let mut dialer = pool.dialer.clone();
+    for member in &list.members {
+        let urls = member.client_ur_ls.iter();
+        let endpoints: Vec<Endpoint> = urls.filter_map(|url| url.parse().ok()).collect();
+        if !endpoints.iter().any(|it| dialer.endpoints.contains(it)) {
+            dialer.endpoints.extend(endpoints);
+        }
+    }
+    Ok(dialer)
+}
+
+/// Leases and writes show on any node. Watches and reads show only on the one that serves them.
 async fn signs(pool: &Pool) -> anyhow::Result<Vec<String>> {
+    let nodes = every_node(pool).await?;
     let look = async || {
         let request = pb::LeaseLeasesRequest {};
         let list: pb::LeaseLeasesResponse = pool.call(Method::LeaseLeases, &request).await?;
-        let metrics = node_metrics::read_all(&pool.dialer).await;
+        let metrics = node_metrics::read_all(&nodes).await;
         ensure!(
             metrics.iter().flatten().any(|it| watches(it).is_some()),
             "cannot tell whether the cluster has other users: no endpoint serves /metrics"

@@ -141,8 +141,13 @@ impl Search<'_> {
         if !site.is_own() {
             let patience = self.time_to_leave() * u32::from(site.claimed.get());
             other_users::refuse(&pool, patience).await?;
-            if workload == Workload::TwoDown && !self.await_bare_majority(&pool).await? {
-                let advice = "The voters were not stopped. List them all in --endpoints, and stop two followers of five, or one of three.";
+            if !self.await_nodes(&pool, workload).await? {
+                let advice = match workload {
+                    Workload::TwoDown => {
+                        "The cluster was not left with a bare majority. List all voters in --endpoints, and stop two followers of five, or one of three."
+                    }
+                    _ => "A node of --endpoints is down. Start it, and search again.",
+                };
                 return Ok(unplayed(Outcome::Unfair(advice.into())));
             }
         }
@@ -248,22 +253,30 @@ impl Search<'_> {
         }))
     }
 
-    async fn await_bare_majority(&self, pool: &Pool) -> anyhow::Result<bool> {
-        let request = pb::MemberListRequest::default();
-        let list: pb::MemberListResponse = pool.call(Method::MemberList, &request).await?;
-        let voters = list.members.iter().filter(|it| !it.is_learner).count();
-        let (spare, listed) = (spare(voters), pool.dialer.endpoints.len());
-        if spare == 0 || listed < voters {
-            return Ok(false);
+    /// Waits until as many nodes serve as `workload` needs, and says whether they did.
+    async fn await_nodes(&self, pool: &Pool, workload: Workload) -> anyhow::Result<bool> {
+        let mut wanted = pool.dialer.endpoints.len();
+        if workload == Workload::TwoDown {
+            let request = pb::MemberListRequest::default();
+            let list: pb::MemberListResponse = pool.call(Method::MemberList, &request).await?;
+            let voters = list.members.iter().filter(|it| !it.is_learner).count();
+            if spare(voters) == 0 || wanted < voters {
+                return Ok(false);
+            }
+            wanted -= spare(voters);
         }
-        let are_down = async || Ok(pool.serving(&self.stage.site.prefix).await == listed - spare);
-        if are_down().await? {
-            return Ok(true);
-        }
-        let limit = self.args.timing.give_up;
-        (self.stage.status).announce(format!(
-            "stop {spare} of the followers now, and leave them down: waiting {limit:?}"
-        ));
-        wait_for(limit, are_down).await
+        let (limit, mut asked) = (self.args.timing.give_up, None);
+        wait_for(limit, async || {
+            let serving = pool.serving(&self.stage.site.prefix).await;
+            if serving != wanted && asked.replace(serving) != Some(serving) {
+                let request = match serving.checked_sub(wanted) {
+                    Some(more) => format!("stop {more} of the followers now, and leave them down"),
+                    None => format!("start {} of the nodes that are down", wanted - serving),
+                };
+                (self.stage.status).announce(format!("{request}: waiting up to {limit:?}"));
+            }
+            Ok(serving == wanted)
+        })
+        .await
     }
 }

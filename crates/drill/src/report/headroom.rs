@@ -7,7 +7,7 @@ use serde::{Serialize, Serializer};
 
 use super::text::number;
 use super::{Report, Verdict};
-use crate::profile::{ClientKind, Profile};
+use crate::profile::Profile;
 use crate::workload::Workload;
 
 /// The search ends once the fleet that is not held is at most this much larger than the one that is.
@@ -16,9 +16,6 @@ const PRECISION: f64 = 1.1;
 const LEAST_TIMES: f64 = 1.0 / 64.0;
 /// A resource has run out at this share.
 const FULL: f64 = 0.9;
-/// A cluster holds this many of etcd's real Go clients for each of the drill's, which cost a node
-/// less. `scripts/bench-headroom.py` measures it.
-const REAL_CLIENTS_PER_PLAYED: f64 = 0.9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -166,7 +163,6 @@ pub struct Headroom {
     pub trials: Vec<Trial>,
     pub ready_within: Duration,
     fleet: u32,
-    client: ClientKind,
     most: u32,
 }
 
@@ -177,11 +173,7 @@ impl Headroom {
             trials: Vec::new(),
             ready_within,
             fleet: profile.instances,
-            client: profile.each_instance.client,
-            most: match profile.each_instance.client {
-                ClientKind::EtcdGo => (f64::from(most) / REAL_CLIENTS_PER_PLAYED).ceil() as u32,
-                _ => most,
-            },
+            most,
         }
     }
 
@@ -242,19 +234,8 @@ impl Headroom {
         Some(limits.min_by_key(|it| it.0).filter(|_| is_found)?.1)
     }
 
-    /// Real clients take the same space and descriptors, but more of all else.
-    fn allowance(&self) -> f64 {
-        match (self.client, self.first_limit().map(|it| it.resource)) {
-            (_, Some(Resource::Quota | Resource::Descriptors)) => 1.0,
-            (ClientKind::EtcdGo, _) => REAL_CLIENTS_PER_PLAYED,
-            _ => 1.0,
-        }
-    }
-
-    /// How many real instances it holds, at least.
     fn instances(&self) -> u32 {
-        let played = self.largest_held().map_or(0, |it| it.instances);
-        (f64::from(played) * self.allowance()) as u32
+        self.largest_held().map_or(0, |it| it.instances)
     }
 
     fn times(&self) -> f64 {
@@ -293,8 +274,8 @@ impl Headroom {
         }
     }
 
-    pub(super) fn reasons(&self) -> Vec<String> {
-        let mut reasons = vec![match self.bound().map(|it| (it, &it.outcome)) {
+    pub(super) fn reason(&self) -> Option<String> {
+        Some(match self.bound().map(|it| (it, &it.outcome)) {
             None => "No limit was reached: --up-to sets how far the search goes.".into(),
             Some((_, Outcome::Unfair(why))) => why.clone(),
             Some((trial, Outcome::NotHeld(_))) => match (self.first_limit(), trial.fullest()) {
@@ -304,25 +285,15 @@ impl Headroom {
                 }
                 (None, None) => "The nodes gave no metrics, so what ran out is unknown.".into(),
             },
-            Some(_) => return Vec::new(),
-        }];
-        if let Some(held) = self.largest_held().filter(|_| self.allowance() < 1.0) {
-            reasons.push(format!(
-                "It held {} of the drill's instances. Real Go clients cost a node more, so {:.0}% are counted.",
-                held.instances,
-                100.0 * self.allowance()
-            ));
-        }
-        reasons
+            Some(_) => return None,
+        })
     }
 }
 
 impl Display for Headroom {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.summary())?;
-        self.reasons()
-            .iter()
-            .try_for_each(|it| writeln!(f, "  {it}"))
+        self.reason().map_or(Ok(()), |it| writeln!(f, "  {it}"))
     }
 }
 
@@ -390,7 +361,7 @@ mod tests {
                 held <= limit && f64::from(limit) <= PRECISION * f64::from(held),
                 "{limit}: {held}"
             );
-            assert_eq!(found.verdict() == Verdict::Passed, held > 1111);
+            assert_eq!(found.verdict() == Verdict::Passed, held >= 1000);
         }
         assert!(search(limit_at(0)).summary().ends_with("no fleet was held"));
         assert!(
@@ -403,22 +374,11 @@ mod tests {
     #[test]
     fn the_cause_is_named_and_a_nodes_name_stays_text() {
         let found = search(limit_at(2100));
-        let expected = "HOLDS 1.80 times the fleet (1800 instances) in a blip with all voters up\n  \
-                        First to run out: the network on <n3> (so).\n  \
-                        It held 2000 of the drill's instances. Real Go clients cost a node more, so 90% are counted.\n";
+        let expected = "HOLDS 2.00 times the fleet (2000 instances) in a blip with all voters up\n  \
+                        First to run out: the network on <n3> (so).\n";
         assert_eq!(found.to_string(), expected);
         let page = super::super::HeadroomPage(&[found]).to_string();
         assert!(page.contains("&lt;n3&gt;") && !page.contains("<n3>") && page.contains("<circle"));
-    }
-
-    #[test]
-    fn real_go_clients_need_no_more_descriptors() {
-        let mut found = search(limit_at(2100));
-        found
-            .trials
-            .iter_mut()
-            .for_each(|it| it.uses[1].resource = Resource::Descriptors);
-        assert_eq!(found.instances(), 2000);
     }
 
     #[test]

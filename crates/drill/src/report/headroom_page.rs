@@ -38,7 +38,7 @@ fn search(f: &mut Formatter<'_>, headroom: &Headroom) -> fmt::Result {
         Verdict::Inconclusive | Verdict::Failed => "failed",
     };
     writeln!(f, "<h2 class={class}>{}</h2>", escape(&headroom.summary()))?;
-    for reason in headroom.reasons() {
+    if let Some(reason) = headroom.reason() {
         writeln!(f, "<p>{}</p>", escape(&reason))?;
     }
     let mut trials = Vec::from_iter(&headroom.trials);

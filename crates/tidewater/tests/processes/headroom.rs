@@ -8,6 +8,10 @@ use std::{
     time::Duration,
 };
 
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 use serde_json::Value;
 use tidewater_client::{
     KeyRange, Plan,
@@ -17,7 +21,9 @@ use tokio::task::spawn_blocking;
 
 use crate::{
     drill::verdicts::{leader, outcome, until},
-    support::{TestCluster, eventually, fail, prefix, status, succeed, tidewater},
+    support::{
+        TestCluster, eventually, fail, heed_signals, prefix, spec, status, succeed, tidewater,
+    },
 };
 
 const FLEET: &str = r#"
@@ -48,15 +54,22 @@ fn like(folder: &Path, profile: &str, options: &str) -> std::process::Command {
     command
 }
 
+async fn until_advertised(cluster: &TestCluster) {
+    for node in cluster.nodes() {
+        let client = cluster.client_of(&[node]);
+        eventually(async || {
+            let list: pb::MemberListResponse = client.read(Method::MemberList, &()).await.unwrap();
+            list.members.iter().all(|it| !it.client_ur_ls.is_empty())
+        })
+        .await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fleet_is_described_through_a_failover_and_its_cluster_is_not_searched() {
     let mut cluster = TestCluster::start(3).await;
     let client = cluster.client();
-    eventually(async || {
-        let list: pb::MemberListResponse = client.read(Method::MemberList, &()).await.unwrap();
-        list.members.iter().all(|it| !it.client_ur_ls.is_empty())
-    })
-    .await;
+    until_advertised(&cluster).await;
     let complaint = fail(&mut cluster.tidewater(&["profile"]), 1);
     assert!(complaint.contains("no fleet"), "{complaint}");
 
@@ -125,21 +138,33 @@ async fn a_fleet_is_described_through_a_failover_and_its_cluster_is_not_searched
 #[test]
 fn a_fleet_that_would_fill_the_quota_is_not_loaded() {
     let folder = tempfile::tempdir().unwrap();
-    let profile = FLEET.replace("keys = 20, bytes = 100", "keys = 10000, bytes = 1000");
     let server = format!(
         "{} serve --quota-backend-bytes 4000000",
         env!("CARGO_BIN_EXE_tidewater")
     );
-    let output = like(folder.path(), &profile, "blip --find-limit --nodes 1")
-        .args(["--server", &server])
-        .output()
-        .unwrap();
-    let report = String::from_utf8_lossy(&output.stdout);
-    assert_eq!(output.status.code(), Some(1), "{output:?}");
-    assert!(
-        report.contains("First to run out: the data quota"),
-        "{report}"
-    );
+    for (usual, large) in [
+        ("keys = 20, bytes = 100", "keys = 10000, bytes = 1000"),
+        (
+            "per-second = 5, bytes = 100",
+            "per-second = 5, bytes = 1000000",
+        ),
+    ] {
+        let profile = FLEET.replace(usual, large);
+        let output = like(folder.path(), &profile, "blip --find-limit --nodes 1")
+            .args(["--server", &server])
+            .output()
+            .unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        assert!(
+            report.contains("First to run out: the data quota"),
+            "{report}"
+        );
+        assert!(
+            !String::from_utf8_lossy(&output.stderr).contains("loading"),
+            "{output:?}"
+        );
+    }
 
     let complaint = fail(
         &mut like(folder.path(), &FLEET.replace("ttl = 6", "ttl = 1"), ""),
@@ -172,63 +197,105 @@ async fn every_client_plays_a_fleet_with_few_candidates_and_one_with_nothing_but
     }
 }
 
-/// CI runs tests of that name one at a time, since an election would fail them.
-mod drill {
-    use super::*;
+/// Its members have said where they serve, and no starved one begins an election.
+async fn calm_cluster() -> TestCluster {
+    let mut cluster = TestCluster::stopped(spec(3));
+    cluster
+        .extra_flags_mut()
+        .push("--election-timeout=20000".into());
+    cluster.start_all().await;
+    until_advertised(&cluster).await;
+    cluster
+}
 
-    #[tokio::test]
-    async fn a_search_asks_for_a_bare_majority_and_leaves_nothing_behind() {
-        let mut cluster = TestCluster::start(3).await;
-        let (json, html) = (cluster.dir().join("r.json"), cluster.dir().join("r.html"));
-        let options = format!(
-            "--find-limit --instances 15 --up-to 1 --ready-within 30 --endpoints {}",
-            cluster.endpoints().join(",")
-        );
-        let mut command = like(
-            cluster.dir(),
-            &FLEET.replace("endpoints = 1", "endpoints = 2"),
-            &options,
-        );
-        command.arg("--json").arg(&json).arg("--html").arg(&html);
-        let search = until(command, "stop 1 of the followers now").await;
-        let follower = (leader(&cluster).await + 1) % 3;
-        cluster.kill(follower).unwrap();
-        let (code, report) = outcome(search).await;
-        assert_eq!(code, Some(0), "{report}");
-        assert_eq!(
-            report.matches("HOLDS at least 1.00 times").count(),
-            2,
-            "{report}"
-        );
+#[tokio::test]
+async fn a_watch_on_an_unlisted_node_forbids_a_search() {
+    let cluster = calm_cluster().await;
+    let client = cluster.client_of(&[2]);
+    let _watch = client.watch(prefix("/"), Default::default()).await.unwrap();
+    let options = format!(
+        "blip --find-limit --up-to 1 --endpoints {}",
+        cluster.client_url(0)
+    );
+    let complaint = fail(&mut like(cluster.dir(), FLEET, &options), 1);
+    assert!(
+        complaint.contains("other users (watches: 1)"),
+        "{complaint}"
+    );
+}
 
-        let found: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
-        assert_eq!(
-            (&found[1]["workload"], &found[1]["is_limit"]),
-            (&"two-down".into(), &false.into())
-        );
-        let uses = found[1]["trials"][0]["uses"].as_array().unwrap();
-        for resource in [
-            "quota",
-            "descriptors",
-            "memory",
-            "cpu",
-            "client_thread",
-            "link",
-            "disk",
-            "apply",
-        ] {
-            assert!(
-                uses.iter().any(|it| it["resource"] == resource),
-                "{resource}"
-            );
-        }
-        assert!(fs::read_to_string(html).unwrap().contains("<circle"));
+#[tokio::test]
+async fn a_search_waits_for_a_node_that_is_down_and_cleans_up_when_interrupted() {
+    let mut cluster = calm_cluster().await;
+    let follower = (leader(&cluster).await + 1) % 3;
+    cluster.kill(follower).unwrap();
+    let options = format!("--find-limit --endpoints {}", cluster.endpoints().join(","));
+    let mut search = like(cluster.dir(), FLEET, &options);
+    heed_signals(&mut search);
+    let search = until(search, "start 1 of the nodes that are down").await;
+    let client = cluster.client();
+    let keys = async || client.list(prefix("")).await.unwrap().entries.len();
+    assert_eq!(keys().await, 0);
+    cluster.restart(follower).unwrap();
+    // More than its data and config, so the fleet has begun to register.
+    eventually(async || keys().await > 80).await;
+    kill(Pid::from_raw(search.id() as i32), Signal::SIGINT).unwrap();
+    assert_eq!(outcome(search).await.0, Some(1));
+    assert_eq!(keys().await, 0);
+}
 
-        let client = cluster.client();
-        let list: pb::LeaseLeasesResponse = client.read(Method::LeaseLeases, &()).await.unwrap();
-        assert_eq!(
-            (list.leases.len(), status(&client).await.node.unwrap().keys),
-            (0, 0)
+#[tokio::test]
+async fn a_search_asks_for_a_bare_majority_and_leaves_nothing_behind() {
+    let mut cluster = calm_cluster().await;
+    let (json, html) = (cluster.dir().join("r.json"), cluster.dir().join("r.html"));
+    let options = format!(
+        "--find-limit --instances 15 --up-to 1 --ready-within 30 --endpoints {}",
+        cluster.endpoints().join(",")
+    );
+    let mut command = like(
+        cluster.dir(),
+        &FLEET.replace("endpoints = 1", "endpoints = 2"),
+        &options,
+    );
+    command.arg("--json").arg(&json).arg("--html").arg(&html);
+    let search = until(command, "stop 1 of the followers now").await;
+    let follower = (leader(&cluster).await + 1) % 3;
+    cluster.kill(follower).unwrap();
+    let (code, report) = outcome(search).await;
+    assert_eq!(code, Some(0), "{report}");
+    assert_eq!(
+        report.matches("HOLDS at least 1.00 times").count(),
+        2,
+        "{report}"
+    );
+
+    let found: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
+    assert_eq!(
+        (&found[1]["workload"], &found[1]["is_limit"]),
+        (&"two-down".into(), &false.into())
+    );
+    let uses = found[1]["trials"][0]["uses"].as_array().unwrap();
+    for resource in [
+        "quota",
+        "descriptors",
+        "memory",
+        "cpu",
+        "client_thread",
+        "link",
+        "disk",
+        "apply",
+    ] {
+        assert!(
+            uses.iter().any(|it| it["resource"] == resource),
+            "{resource}"
         );
     }
+    assert!(fs::read_to_string(html).unwrap().contains("<circle"));
+
+    let client = cluster.client();
+    let list: pb::LeaseLeasesResponse = client.read(Method::LeaseLeases, &()).await.unwrap();
+    assert_eq!(
+        (list.leases.len(), status(&client).await.node.unwrap().keys),
+        (0, 0)
+    );
 }
