@@ -24,7 +24,7 @@ A holder survives a delay of its lease's margin plus the budget, whenever the ho
 | **A quarter of the shortest TTL of any lease, and at most 2 s** | Chosen. The state counts leases by TTL, and reports say how far behind the slowest node is, in half seconds |
 
 **The cost.** A holder that renews with under a quarter of its TTL left, on a node that has just begun to lag, was protected if it had 0.6 s. It now needs that quarter.
-The usual clients renew with two thirds left. For 3 s after a node falls silent the old limit holds, since its clients arrive late. One lease of 2 s brings the old limit back for the whole cluster.
+Most clients renew with two thirds left, but etcd's C++ client does not, so [such holders got their cover back](bugs/leases/late-renewer-behind-a-short-lag.md). For 3 s after a node falls silent the old limit holds, since its clients arrive late. One lease of 2 s brings the old limit back for the whole cluster.
 
 The storm model was played once with this rule. No fleet lost a session, and the one without relief for starved relays, which must fail as the real one did, got through. The model keeps the old limit, since it replays those runs.
 

@@ -248,6 +248,8 @@ pub struct ApplyTime {
     pub is_quiet: bool,
     /// The shortest TTL that any lease was granted for, or zero.
     pub shortest_ttl: Duration,
+    /// A lease is about to end whose holder may only now be renewing it.
+    pub awaits_late_renewal: bool,
     /// The most leases that the state has lately held.
     pub fleet_size: u64,
 }

@@ -21,6 +21,12 @@ impl State {
         self.leases.shortest_ttl()
     }
 
+    /// Whether a lease ends in the next 2 to 3 s whose holder may mean to renew it only now, as etcd's
+    /// C++ client does. One that has been renewing within half of its TTL does not.
+    pub fn awaits_late_renewal(&self) -> bool {
+        self.leases.awaits_late_renewal()
+    }
+
     /// Ends the lease that is longest overdue, in one revision. False if none is due.
     pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
         let mut sweep = None;

@@ -4,14 +4,16 @@
 //! same entry, and time in which the cluster could not take renewals does not count.
 
 mod grace;
+mod tally;
 mod wheel;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use tidewater_wire::{LeaseId, lengthening::lengthened_seconds, planted::Bug};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::grace::{Grace, Habit};
+use self::tally::Tally;
 use self::wheel::{Item, Wheel};
 use crate::{
     Rules, Terms,
@@ -24,6 +26,9 @@ pub const MIN_TTL: i64 = 2;
 /// etcd's longest TTL, in seconds.
 pub const MAX_TTL: i64 = 9_000_000_000;
 
+/// A renewal is late if it comes this close to its lease's end.
+const LATE_RENEWAL_SECONDS: u64 = 2;
+
 /// Picked ids start above this, so that all have 16 hex digits and lock keys sort by age.
 const FIRST_PICKED_ID: i64 = 1 << 60;
 
@@ -32,7 +37,9 @@ pub(crate) struct Leases {
     by_id: LeaseMap<Lease>,
     by_deadline: Wheel,
     /// How many leases were granted for each TTL.
-    by_ttl: BTreeMap<i64, usize>,
+    by_ttl: Tally<i64>,
+    /// How many end in each second, of those whose holders are not known to be punctual.
+    unpunctual_by_end: Tally<u64>,
     /// The sum of every lease's digest.
     digest: u64,
     pub owners: Owners,
@@ -57,7 +64,8 @@ impl Default for Leases {
         Self {
             by_id: LeaseMap::default(),
             by_deadline: Wheel::default(),
-            by_ttl: BTreeMap::new(),
+            by_ttl: Tally::default(),
+            unpunctual_by_end: Tally::default(),
             digest: 0,
             owners: Owners::default(),
             grantees: Grantees::default(),
@@ -74,8 +82,13 @@ impl Leases {
     }
 
     pub fn shortest_ttl(&self) -> Option<Duration> {
-        let (seconds, _) = self.by_ttl.first_key_value()?;
-        Some(Duration::from_secs(seconds.unsigned_abs()))
+        Some(Duration::from_secs(self.by_ttl.least()?.unsigned_abs()))
+    }
+
+    /// See [`crate::State::awaits_late_renewal`].
+    pub fn awaits_late_renewal(&self) -> bool {
+        let last = self.clock_ms / 1000 + LATE_RENEWAL_SECONDS;
+        (self.unpunctual_by_end.least()).is_some_and(|second| second <= last)
     }
 
     pub fn digest(&self) -> u64 {
@@ -127,12 +140,13 @@ impl Leases {
         let Some(lease) = self.by_id.get_mut(id) else {
             return;
         };
-        let before = lease.deadline_ms;
+        let (before, end_before) = (lease.deadline_ms, lease.unpunctual_end());
         self.digest = self.digest.wrapping_sub(lease.digest(id));
         lease.deadline_ms = lease.graced_deadline_ms(&self.grace);
         lease.habit.settled_ms = self.grace.total_ms;
         change(lease);
         self.digest = self.digest.wrapping_add(lease.digest(id));
+        (self.unpunctual_by_end).replace(end_before, lease.unpunctual_end());
         let after = lease.deadline_ms;
         if after != before {
             self.by_deadline.remove((before, id), is_live(&self.by_id));
@@ -195,7 +209,8 @@ impl Leases {
     pub fn insert(&mut self, id: LeaseId, lease: Lease) {
         self.digest = self.digest.wrapping_add(lease.digest(id));
         self.by_deadline.insert((lease.deadline_ms, id));
-        *self.by_ttl.entry(lease.ttl).or_default() += 1;
+        self.by_ttl.replace(None, Some(lease.ttl));
+        self.unpunctual_by_end.replace(None, lease.unpunctual_end());
         self.by_id.insert(id, lease);
     }
 
@@ -232,11 +247,8 @@ impl Leases {
         self.by_deadline
             .remove((lease.deadline_ms, id), is_live(&self.by_id));
         self.digest = self.digest.wrapping_sub(lease.digest(id));
-        let alike = self.by_ttl.get_mut(&lease.ttl).expect("it was counted");
-        *alike -= 1;
-        if *alike == 0 {
-            self.by_ttl.remove(&lease.ttl);
-        }
+        self.by_ttl.replace(Some(lease.ttl), None);
+        self.unpunctual_by_end.replace(lease.unpunctual_end(), None);
         self.owners.forget(id);
         self.grantees.forget(id);
     }
@@ -311,6 +323,11 @@ impl Leases {
 impl Lease {
     fn ttl_ms(&self) -> u64 {
         self.ttl as u64 * 1000
+    }
+
+    /// The second in which it ends, unless its holder renews long before that.
+    fn unpunctual_end(&self) -> Option<u64> {
+        (!self.habit.is_punctual).then_some(self.deadline_ms / 1000)
     }
 
     fn graced_deadline_ms(&self, grace: &Grace) -> u64 {

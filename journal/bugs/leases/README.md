@@ -18,6 +18,7 @@ Written by `scripts/index-journal.py`.
 | [A lapsed candidate still won with an empty or a very long value](lapsed-candidates-that-still-won.md) | A revision that is too long to read counts as a candidate's, unless the prefix is plainly no queue | current |
 | [A lock or a lease was granted after the lease had ended](late-grants.md) | A node confirms that it is current before it grants | current |
 | [A replica that had moved still counted at its former source](late-load-reports.md) | A replica stops counting at its former source once it has moved | current |
+| [A holder that renews late lost its lease to a short lag](late-renewer-behind-a-short-lag.md) | Any lag of 0.5 s holds the clock while a lease is about to end whose holder is not known to be punctual | current |
 | [An Unlock that landed late ended the next tenure](late-unlock.md) | Each tenure has a key of its own | current |
 | [An ended lease came back](lease-came-back.md) | From format 3 on, such a grant carries what its node knew when it took the call: that the id had a lease, or how many chosen ids had been granted | current |
 | [A live worker is passed over at once (open)](live-worker-passed-over.md) | Open: no fix was tried | current |

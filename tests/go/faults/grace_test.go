@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +35,27 @@ func TestLateFirstRenewalSurvivesAPausedLeader(t *testing.T) {
 		return outcome == history.OK || outcome == history.NoLease
 	})
 	require.Equal(t, history.OK, outcome, "the lease got no grace")
+}
+
+// The same holder's renewal waits 1.6 s behind a large write on its node's link. The node is never
+// silent, and stays under the 2 s that would hold the lease clock for any holder.
+func TestLateFirstRenewalSurvivesALaggingNode(t *testing.T) {
+	t.Parallel()
+	const rate = 200_000
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	leader, followers := s.roles()
+	via := s.On(followers[0])
+	grant := s.abandon(followers[0])
+	time.Sleep(grant.Call + sessionTTL - 1100*time.Millisecond - s.Load.Now())
+
+	s.SetLinks(followers[:1], []*cluster.Node{leader}, cluster.Link{BytesPerSecond: rate})
+	s.Load.Go(func(ctx context.Context) { _, _ = via.Etcd.Put(ctx, "/large", strings.Repeat("x", rate*17/10)) })
+	time.Sleep(100 * time.Millisecond)
+
+	sent := time.Now()
+	outcome := via.Renew(s.ctx, grant.Lease)
+	t.Logf("the renewal took %v", time.Since(sent))
+	require.Equal(t, history.OK, outcome, "the clock was not held")
 }
 
 // Two holders renew on time, and one of them dies. The leader dies well after that.

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use crate::clients::TTL;
-use crate::dice::MS;
+use crate::dice::{MS, SECOND};
+use crate::process::Input;
 use crate::world::World;
 
 /// Longer than any cooldown, and than lateness is remembered.
@@ -147,6 +148,43 @@ impl World {
         });
         self.check_a_late_renewer_gets_grace();
         self.check_only_a_lapsed_holder_gets_no_grace();
+        self.check_a_short_lag_delays_only_a_late_renewers_lease();
+    }
+
+    /// A follower's front end is 1.5 s behind. That is harmless to a holder that renews its 8 s early,
+    /// but not to one that renews a second before the end.
+    fn check_a_short_lag_delays_only_a_late_renewers_lease(&mut self) {
+        let (ttl, lag) = (4 * TTL, 1500 * MS);
+        for is_punctual in [true, false] {
+            self.run_for_heartbeats(CALM_HEARTBEATS);
+            let leader = self.leader().expect("P8: a calm cluster has no leader");
+            let follower = usize::from(leader == 0);
+            let lease = self.grant_a_lease_of(follower, ttl);
+            self.run_until(self.now + ttl / 4);
+            if is_punctual {
+                self.renew_once(follower, lease);
+            }
+            let left = |world: &Self| world.oracle.state().lease_left(lease);
+            while left(self) > Some(SECOND) {
+                self.run_until(self.now + 10 * MS);
+            }
+            let began = self.now;
+            while self.now < began + lag {
+                self.give(follower, Input::Lag(lag));
+                self.run_until(self.now + 50 * MS);
+            }
+            self.give(follower, Input::Lag(Duration::ZERO));
+            match is_punctual {
+                true => assert_eq!(left(self), None, "P7: a harmless lag delayed an expiry"),
+                false => assert!(
+                    left(self).is_some(),
+                    "P8: a lag cost a late renewer its lease"
+                ),
+            }
+            self.demand("P7: an abandoned lease did not expire", |world| {
+                world.oracle.leases() == 0
+            });
+        }
     }
 
     /// Two holders renew after each quarter of their TTL. One dies, and the leader dies just before that

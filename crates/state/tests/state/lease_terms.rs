@@ -194,3 +194,28 @@ fn below_format_7_a_lease_is_hashed_without_its_holders_habit() {
         assert_eq!(hashes[0] == hashes[1], is_alike);
     }
 }
+
+#[test]
+fn a_late_renewal_is_awaited_near_the_end_unless_the_holder_has_been_punctual() {
+    for (rules, gaps_ms, is_awaited) in [
+        (Rules::Format7, &[][..], true),
+        (Rules::Format7, &[7000], true),
+        (Rules::Format7, &[2700, 7000], true),
+        (Rules::Format7, &[2700], false),
+        (Rules::Format7, &[7000, 2700], false),
+        (Rules::Format6, &[2700], true),
+    ] {
+        let mut holder = Holder::new(rules, 8);
+        for &gap_ms in gaps_ms {
+            holder.renew(gap_ms, false);
+            assert!(!holder.0.state.awaits_late_renewal(), "{gaps_ms:?}");
+        }
+        holder.wait(4900);
+        assert!(!holder.0.state.awaits_late_renewal(), "{gaps_ms:?}");
+        holder.wait(1300);
+        let state = &holder.0.state;
+        assert_eq!(state.awaits_late_renewal(), is_awaited, "{gaps_ms:?}");
+        assert_eq!(holder.0.pass(3000), 1);
+        assert!(!holder.0.state.awaits_late_renewal(), "{gaps_ms:?}");
+    }
+}

@@ -55,8 +55,8 @@ pub struct Loads {
     apply_lag: Duration,
     front_end_lag: Duration,
     lag_steps: u32,
-    /// Only the leader learns it.
-    shortest_ttl: Duration,
+    /// The longest lag that costs no holder its lease. Only the leader learns it.
+    harmless_lag: Duration,
     below: BTreeMap<NodeId, ReceivedLoad>,
     /// The replicas that the topology shows at other sources, and when each went there.
     elsewhere: BTreeMap<NodeId, Move>,
@@ -88,7 +88,10 @@ impl Loads {
 
     pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
         self.apply.record(now, time);
-        self.shortest_ttl = time.shortest_ttl;
+        self.harmless_lag = match time.awaits_late_renewal {
+            true => Duration::ZERO,
+            false => time.shortest_ttl / LAG_DIVISOR,
+        };
         if !time.busy.is_zero() {
             self.advances_until = now + self.timing.long_grace;
         }
@@ -250,8 +253,7 @@ impl Loads {
         // That pace gives a lagging node's clients time enough, so the budget is kept for a death.
         let is_slow = most >= Stretch::of(LAGGING_STRETCH);
         let is_free = most > Stretch::REAL_TIME;
-        let matters =
-            |steps| steps >= FAR_BEHIND || LAGGING * (steps + 1) * LAG_DIVISOR > self.shortest_ttl;
+        let matters = |steps| steps >= FAR_BEHIND || LAGGING * (steps + 1) > self.harmless_lag;
         Hold {
             pace: slowest.clamp(most, most.times(SPREAD)),
             is_free,

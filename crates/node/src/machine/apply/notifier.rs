@@ -78,6 +78,7 @@ impl<W, R> ApplyNotifier<W, R> {
             time.runway = self.runway.after(time.advance, &state);
             time.is_quiet = self.runway.is_quiet;
             time.shortest_ttl = state.shortest_ttl().unwrap_or_default();
+            time.awaits_late_renewal = state.awaits_late_renewal();
         }
         drop(state);
 
