@@ -26,7 +26,7 @@ A holder survives a delay of its lease's margin plus the budget, whenever the ho
 **The cost.** A holder that renews with under a quarter of its TTL left, on a node that has just begun to lag, was protected if it had 0.6 s. It now needs that quarter.
 Most clients renew with two thirds left, but etcd's C++ client does not, so [such holders got their cover back](bugs/leases/late-renewer-behind-a-short-lag.md). For 3 s after a node falls silent the old limit holds, since its clients arrive late. One lease of 2 s brings the old limit back for the whole cluster.
 
-The storm model was played once with this rule. No fleet lost a session, and the one without relief for starved relays, which must fail as the real one did, got through. The model keeps the old limit, since it replays those runs.
+The storm model was played once with this rule. No fleet lost a session, and the one without relief for starved relays, which must fail as the real one did, got through. That replay went with the tiers, and the model now plays this rule.
 
 ## Changes of source
 

@@ -20,7 +20,7 @@ use super::{
     client::Connection,
     costs,
     links::Link,
-    world::{STEP, VOTERS},
+    world::{STEP, TTL, VOTERS},
 };
 use crate::Policy;
 
@@ -196,7 +196,10 @@ impl Node {
 
         self.apply_progress +=
             STEP.mul_f64(self.speed / (1.0 + costs::APPLY_CONTENTION * self.utilization.powi(3)));
-        let mut time = ApplyTime::default();
+        let mut time = ApplyTime {
+            shortest_ttl: TTL,
+            ..ApplyTime::default()
+        };
         let (log, unreceived) = log.split_at(self.link.received);
         self.lag.link = (unreceived.first()).map_or(Duration::ZERO, |it| now - it.committed_at);
         while let Some(entry) = log.get(self.applied)
