@@ -12,6 +12,7 @@ Written by `scripts/index-journal.py`.
 | [Voters with certificates replicated in the clear](certificates-beside-plain-urls.md) | A node with peer certificates dials every peer by TLS. Security has the steps for the switch | current |
 | [Company certificates worked with etcd and not here](company-certificates.md) | Tidewater validates certificate paths itself, by Go's rules | current |
 | [Connections outlived their certificates by up to a day](connections-end-with-their-certificates.md) | Each connection leaves at a random moment of its certificate's last 10 minutes, and the pacing after expiry is gone | current |
+| [Any user could bar another's join](join-barred-by-another-user.md) | A repeat is noted for its user and id together | current |
 | [One user could end or keep out another's sessions](leases-of-other-users.md) | From format 3 on, with authentication on, it notes each lease's user | current |
 | [The client port's metrics named tenants without a login](metrics-named-tenants.md) | The client port numbers tenants in place of naming them | current |
 | [`auth apply --prune` deleted its own caller, and `cluster plan` replaced a missing authority](prune-deleted-its-caller.md) | Both refuse before they change anything | current |
