@@ -1,22 +1,26 @@
 //! Judging a move, completing it, and giving it up.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, pin::pin, time::Duration};
 
-use tidewater_client::Error as ClientError;
+use tidewater_client::{Error as ClientError, WatchOptions};
 use tidewater_state::{MOVE_OVERTAKEN, digest_of_leases};
 use tidewater_wire::{
-    Method, Revision,
+    KeyRange, Method, Revision,
     operatorpb::{MoveStage, MovedContents, move_step_request::Step},
     pb,
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{BEGIN_AGAIN, Comparison, Move, News, Position, count_of, refusal};
+use super::{BEGIN_AGAIN, Comparison, Move, News, Position, count_of, presence::Presence, refusal};
 use crate::Error;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// A follower's late request can spoil a seal by bringing back a lease that has ended.
 const SEALS_TRIED: usize = 3;
+const STILL_SEALED: &str = "Neither side takes writes now, and both renew sessions. Run `tidewater \
+    move cut-over` again, or `tidewater move abandon`";
+const UNSEALED: &str = "the cluster was unsealed during the switch, so it takes no writes and renews \
+    no session. Start etcd, send clients back, and run `tidewater move abandon` or `cut-over`";
 
 /// What only the operator knows.
 #[derive(Clone, Copy, Debug)]
@@ -185,18 +189,35 @@ impl Move<'_> {
                 "both sides are at revision {}: switching",
                 at.revision()
             )));
-            let switched = async {
+            let switching = async {
                 switch().await?;
                 self.await_stop().await
             };
-            switched.await.map_err(|error| {
-                refusal(format!(
-                    "{error}. Neither side takes writes now, and both renew sessions. Run `tidewater \
-                     move cut-over` again, or `tidewater move abandon`"
-                ))
-            })?;
-            self.enter(&at, Step::Enter(MoveStage::Open.into()), MoveStage::Open)
-                .await?;
+            let mut switching = pin!(switching);
+            let switched = tokio::select! {
+                biased;
+                Ok(()) = self.await_change_of_etcd(&at) => {
+                    let news = "etcd's alarm was lifted, and it has taken a write";
+                    (self.tell)(News::Step(news.into()));
+                    let unsealed = self.step(&at, Step::Enter(MoveStage::Following.into())).await;
+                    // It is not cut short, and its outcome no longer matters.
+                    _ = switching.await;
+                    unsealed.and(Err(refusal(news)))
+                }
+                outcome = &mut switching => outcome,
+            };
+            let opening = async {
+                switched?;
+                self.enter(&at, Step::Enter(MoveStage::Open.into()), MoveStage::Open)
+                    .await
+            };
+            if let Err(error) = opening.await {
+                return Err(match self.position().await.map(|now| now.stage()) {
+                    Ok(MoveStage::Following) => refusal(UNSEALED),
+                    Ok(MoveStage::Sealed) => refusal(format!("{error}. {STILL_SEALED}")),
+                    _ => refusal(format!("{error}. Run `tidewater move cut-over` again")),
+                });
+            }
         }
         Ok(CutOver {
             revision: at.revision(),
@@ -204,8 +225,21 @@ impl Move<'_> {
         })
     }
 
+    /// Someone may lift the alarm while a switch is slow. The cluster must then not open without etcd's writes.
+    async fn await_change_of_etcd(&self, at: &Position) -> Result<(), ClientError> {
+        let options = WatchOptions {
+            from: Some(at.revision().next()),
+            previous_values: false,
+        };
+        let watching = self.etcd.client.watch(KeyRange::prefix(""), options);
+        let mut watch = watching.await?;
+        while watch.next().await?.events.is_empty() {}
+        Ok(())
+    }
+
     async fn has_etcd_gone_on(&self, at: &Position) -> Result<bool, Error> {
-        let running = self.etcd.running().await.len();
+        let members = self.etcd.presences().await.into_iter();
+        let running = members.filter(|it| *it == Presence::Etcd).count();
         // A minority can answer neither question, and can take no write.
         Ok(2 * running > self.etcd.endpoints.len()
             && !(self.etcd.is_fenced().await? && self.check_pair(at).await? == at.revision()))
@@ -243,13 +277,34 @@ impl Move<'_> {
             () = cancel => Err(Error::Cancelled),
         };
         match outcome {
-            Err(error) if fenced_at.get().is_some() => Err(refusal(match self.abandon().await {
-                Ok(()) => format!("{error}. etcd takes writes again"),
-                Err(also) => format!(
+            Err(error) if fenced_at.get().is_some() => match self.give_up().await {
+                Ok(None) => Err(refusal(format!("{error}. etcd takes writes again"))),
+                Ok(Some(now))
+                    if now.stage() == MoveStage::Sealed && matches!(error, Error::Cancelled) =>
+                {
+                    Err(refusal(format!("{error}. {STILL_SEALED}")))
+                }
+                Ok(Some(now)) => Ok(now),
+                Err(also) => Err(refusal(format!(
                     "{error}. etcd may still refuse writes ({also}): run `tidewater move abandon`"
-                ),
-            })),
+                ))),
+            },
             outcome => outcome,
+        }
+    }
+
+    /// Lets etcd go on, or returns the position if the cluster has been sealed after all. That seal
+    /// may be another cut-over's, whose switch is stopping etcd.
+    async fn give_up(&self) -> Result<Option<Position>, Error> {
+        loop {
+            let at = self.position().await?;
+            if at.stage() != MoveStage::Following {
+                return Ok(Some(at));
+            }
+            if let Some(switches) = self.follow_anew(&at).await? {
+                self.etcd.lift_fences_before(switches).await?;
+                return Ok(None);
+            }
         }
     }
 
@@ -312,14 +367,18 @@ impl Move<'_> {
     async fn await_stop(&self) -> Result<(), Error> {
         let deadline = Instant::now() + self.patience;
         loop {
-            match self.etcd.running().await {
+            let members = self.etcd.endpoints.iter().zip(self.etcd.presences().await);
+            let running = members.filter_map(|(url, presence)| match presence {
+                Presence::Etcd => Some(format!("etcd still runs at {url}")),
+                Presence::Unknown => Some(format!(
+                    "etcd may still run at {url}, which is open but gives no answer: kill it, or \
+                     check the TLS flags"
+                )),
+                Presence::Gone => None,
+            });
+            match Vec::from_iter(running) {
                 running if running.is_empty() => return Ok(()),
-                running if Instant::now() > deadline => {
-                    return Err(refusal(format!(
-                        "etcd still runs at {}",
-                        running.join(", ")
-                    )));
-                }
+                running if Instant::now() > deadline => return Err(refusal(running.join("; "))),
                 _ => sleep(4 * LOOK_EVERY).await,
             }
         }
@@ -335,23 +394,30 @@ impl Move<'_> {
         self.etcd.lift_fences_before(switches).await
     }
 
-    /// After this no cut-over that has begun can go on, and no holder counts on a renewal of the cluster's.
     /// Returns the count of stages.
     async fn unseal(&self) -> Result<u64, Error> {
-        let at = loop {
+        loop {
             let at = self.position().await?;
             if at.stage() == MoveStage::Open {
                 return Err(Error::WrongKind(
                     "the cluster has taken etcd's place: go back with `tidewater export`",
                 ));
             }
-            match self
-                .step(&at, Step::Enter(MoveStage::Following.into()))
-                .await
-            {
-                Err(Error::Cluster(error)) if error.is(&MOVE_OVERTAKEN) => {}
-                outcome => break outcome?,
+            if let Some(switches) = self.follow_anew(&at).await? {
+                return Ok(switches);
             }
+        }
+    }
+
+    /// After this no cut-over that has begun can go on, and no holder counts on a renewal of the cluster's.
+    /// Returns the count of stages, or `None` if the cluster no longer stands `at`.
+    async fn follow_anew(&self, at: &Position) -> Result<Option<u64>, Error> {
+        let at = match self
+            .step(at, Step::Enter(MoveStage::Following.into()))
+            .await
+        {
+            Err(error) if error.is_overtaken() => return Ok(None),
+            outcome => outcome?,
         };
         let renewed = self.ask_position(true).await?.0.longest_renewed_ttl;
         if renewed > 0 {
@@ -360,6 +426,12 @@ impl Move<'_> {
             )));
             sleep(Duration::from_secs(renewed.unsigned_abs())).await;
         }
-        Ok(at.0.switches)
+        Ok(Some(at.0.switches))
+    }
+}
+
+impl Error {
+    fn is_overtaken(&self) -> bool {
+        matches!(self, Self::Cluster(error) if error.is(&MOVE_OVERTAKEN))
     }
 }

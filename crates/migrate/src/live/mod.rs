@@ -15,6 +15,7 @@ mod fence;
 mod follower;
 mod leases;
 mod packing;
+mod presence;
 mod snapshot;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -163,20 +164,6 @@ impl Etcd {
                  URL, so that the move can see it stop"
             ))),
         }
-    }
-
-    /// The endpoints behind which an etcd runs. Tidewater may have taken over the others.
-    async fn running(&self) -> Vec<String> {
-        let is_etcd = async |endpoint: &Endpoint| {
-            let reply = self
-                .anonymous
-                .ask::<()>(endpoint, Method::MoveGet, &())
-                .await;
-            matches!(reply, Err(ClientError::Rejected(status)) if status.code == Code::Unimplemented)
-                .then(|| endpoint.to_string())
-        };
-        let found = join_all(self.endpoints.iter().map(is_etcd)).await;
-        found.into_iter().flatten().collect()
     }
 }
 
