@@ -33,6 +33,15 @@ func TestAnEtcdThatGivesNoAnswerHasNotStopped(t *testing.T) {
 	require.Contains(t, m.tidewater.run("move", "cut-over", "--etcd", m.balanced[0], "--switch", "true"), "has taken etcd's place")
 }
 
+func TestARepeatedCutOverMustNameEveryMemberToo(t *testing.T) {
+	t.Parallel()
+	m := startEtcd(t, 1, false)
+	m.found(m.snapshot())
+	m.refuses("--switch command failed", "cut-over", "--switch", "false")
+	must(m.dial("").MemberAddAsLearner(t.Context(), []string{"http://127.0.0.1:1"}))
+	m.refuses("etcd has 2 members", "cut-over", "--switch", "false")
+}
+
 func TestAWriteThatEtcdTakesDuringTheSwitchIsKept(t *testing.T) {
 	t.Parallel()
 	ctx, m := t.Context(), startEtcd(t, 1, false)

@@ -231,7 +231,7 @@ impl Move<'_> {
             from: Some(at.revision().next()),
             previous_values: false,
         };
-        let watching = self.etcd.client.watch(KeyRange::prefix(""), options);
+        let watching = self.etcd.client.watch(KeyRange::prefix("".into()), options);
         let mut watch = watching.await?;
         while watch.next().await?.events.is_empty() {}
         Ok(())
@@ -240,9 +240,13 @@ impl Move<'_> {
     async fn has_etcd_gone_on(&self, at: &Position) -> Result<bool, Error> {
         let members = self.etcd.presences().await.into_iter();
         let running = members.filter(|it| *it == Presence::Etcd).count();
-        // A minority can answer neither question, and can take no write.
-        Ok(2 * running > self.etcd.endpoints.len()
-            && !(self.etcd.is_fenced().await? && self.check_pair(at).await? == at.revision()))
+        // A minority can answer no question, and can take no write.
+        if 2 * running <= self.etcd.endpoints.len() {
+            return Ok(false);
+        }
+        let revision = self.check_pair(at).await?;
+        (self.etcd.check_every_member_is_named(at.etcd_cluster())).await?;
+        Ok(revision != at.revision() || !self.etcd.is_fenced().await?)
     }
 
     async fn seal_or_give_up(

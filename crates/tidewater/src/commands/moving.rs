@@ -125,8 +125,8 @@ pub async fn run(args: MoveArgs) -> anyhow::Result<ExitCode> {
             format.confirm(
                 || {
                     format!(
-                        "saved {file}. On each Tidewater member, with the flags of its `serve`, run:\n  \
-                         tidewater import {file} --follow {cluster} --epoch {epoch}"
+                        "saved {file}. Copy it to each Tidewater member, and run this with the flags of its `serve`:\n  \
+                         tidewater import FILE --follow {cluster} --epoch {epoch}"
                     )
                 },
                 || json!({ "file": file, "etcd_cluster": cluster, "epoch": epoch }),
