@@ -76,7 +76,6 @@ class Claim:
 
     def note_creation(self, answer: Answer, call: Call) -> None:
         response, origin = answer
-        self.lease.check_cluster(origin)
         found = keys_in(response)
         self._call, self.entered_at = call, now()
         self._token = next((kv.create_revision for kv in found if kv.key == self._key), 0)
@@ -108,7 +107,7 @@ class Claim:
             if error.code == FAILED_PRECONDITION and "has no lease" in error.message:
                 raise PlainKey(error.message) from None
             raise
-        self.lease.check_cluster(origin)
+        await self.lease.check_cluster(origin)
         return reply, origin
 
     async def take_turn(self, may_wait: bool) -> Sighting | None:
@@ -195,7 +194,7 @@ class Claim:
         is_there = [created_at(self._key, self._token), leased_by(self._key, self.lease.id)]
         look = if_op(is_there, [get_op(self._key) if self._is_admitted else self._read_last(2)])
         [(response, origin)] = await self.lease.store.transact([look])
-        self.lease.check_cluster(origin)
+        await self.lease.check_cluster(origin)
         if not response["response_txn"].get("succeeded"):
             raise Fenced(f"{self._key} is gone")
         return keys_in(response), origin

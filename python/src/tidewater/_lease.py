@@ -22,6 +22,8 @@ class Lease:
     def __init__(self, store: Store, lease_id: int, ttl: int, granted: Origin) -> None:
         self.store, self.id, self.ttl, self.granted = store, lease_id, ttl, granted
         self.has_ended = False
+        # The cluster that last renewed it, and all that have. A move from etcd keeps the lease.
+        self.cluster, self._clusters = granted.cluster, {granted.cluster}
         # These are cancelled when the lease is lost or closed.
         self.tasks = Tasks()
         # These delete keys, which goes on while a closed lease has holders.
@@ -58,9 +60,15 @@ class Lease:
         while not (self.is_safe() or self.has_ended):
             await self._changed.wait()
 
-    def check_cluster(self, origin: Origin) -> None:
-        """Ends the lease if a reply is from another cluster than its own, as after a restore."""
-        if origin.cluster != self.granted.cluster:
+    async def check_cluster(self, origin: Origin) -> None:
+        """Ends the lease if a reply is from a cluster that does not renew it, as after a restore."""
+        if origin.cluster in self._clusters or self.has_ended:
+            return
+        asked = now()
+        self.tasks.start(self._renew_once())
+        while self._renewed_at < asked and not self.has_ended:
+            await self._changed.wait()
+        if origin.cluster not in self._clusters and not self.has_ended:
             self.end()
 
     def has_sibling(self, key: str) -> list[Json]:
@@ -177,10 +185,10 @@ class Lease:
 
     def _note_renewal(self, answer: Answer) -> None:
         reply, origin = answer
-        self.check_cluster(origin)
         if (told := int(reply.get("TTL", 0))) > 0:
+            self._clusters.add(origin.cluster)
             if origin.sent > self._renewed_at:
-                self._renewed_at, self._told = origin.sent, told
+                self._renewed_at, self._told, self.cluster = origin.sent, told, origin.cluster
             self._doubt_at = max(self._doubt_at, origin.sent + told * SAFE_SHARE)
             self._changed.notify()
         else:

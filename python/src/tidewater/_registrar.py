@@ -90,7 +90,7 @@ class Registrar:
                 roll.lease.end()
         if self.closing.done():
             raise Closed("the client is closed")
-        self._note(roll.lease, listed)
+        await self._note(roll.lease, listed)
         for claim, answer in zip(claims.values(), answers[len(puts) :]):
             claim.note_creation(answer, self._joining)
         self.entered = claims
@@ -190,7 +190,7 @@ class Registrar:
         return False
 
     def _is_restored(self, key: str, origin: Origin) -> bool:
-        return key in self._owned and self._owned[key].granted.cluster != origin.cluster
+        return key in self._owned and self._owned[key].cluster != origin.cluster
 
     def _deletions(self, lease: Lease) -> list[Json]:
         return [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
@@ -215,7 +215,7 @@ class Registrar:
         # A task of its own, which `deregister` hears out.
         self._putting = lease.tasks.start(self.store.transact(puts, self._putting_again))
         try:
-            self._note(lease, await asyncio.shield(self._putting))
+            await self._note(lease, await asyncio.shield(self._putting))
         except Rejected as error:
             if error.code != NOT_FOUND:
                 raise
@@ -234,10 +234,10 @@ class Registrar:
             otherwise = if_op(lease.has_sibling(key), [otherwise], [if_same])
         return if_op([not_put_since(key, revision)], put, [otherwise])
 
-    def _note(self, lease: Lease, answers: list[Answer]) -> None:
-        self._sightings = [Sighting(lease, keys_in(each)[0], origin) for each, origin in answers]
+    async def _note(self, lease: Lease, answers: list[Answer]) -> None:
         for _, origin in answers:
-            lease.check_cluster(origin)
+            await lease.check_cluster(origin)
+        self._sightings = [Sighting(lease, keys_in(each)[0], origin) for each, origin in answers]
         # It may have been a restore that took the keys, and no other process.
         if lease.has_ended:
             return

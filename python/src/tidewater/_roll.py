@@ -88,7 +88,7 @@ class Roll:
                 sightings[0].outdate()
             return
         for sighting, (response, origin) in zip(sightings, answers):
-            self.lease.check_cluster(origin)
+            await self.lease.check_cluster(origin)
             sighting.compare(key_in(response))
             sighting.origin = origin
 
@@ -117,7 +117,7 @@ class Roll:
             for each in sightings
         ]
         with suppress(Failure):
-            await self.lease.store.watch(watches, self.lease.granted.cluster, take)
+            await self.lease.store.watch(watches, self.lease.cluster, take)
         await self._backoff.pause()
         # The read leaves a node that is down, and gets past a compaction.
         await self._read(list(self._sightings))
