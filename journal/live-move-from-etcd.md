@@ -42,7 +42,7 @@ alarm does not stop changes to users, so the seal compares the auth revision, an
 
 A frozen etcd still answers renewals. If Tidewater then ended that lease, the lock would have two holders. So the cluster opens
 only after etcd has stopped. Only the operator can stop it, hence `--switch`. The command then checks each member's URL
-with a call that only etcd answers with `Unimplemented`.
+with a call that only etcd answers with `Unimplemented`. [An open port that gives no answer](bugs/backup/cut-over-races.md) counts as etcd too.
 
 The same holds the other way. A following cluster that answered a renewal would promise a lease that etcd may end. "The lease
 is gone" would end the session of a client that merely lists both stores. So it refuses. But clients arrive during the
@@ -64,7 +64,11 @@ switch, before the cluster opens. Hence the *sealed* stage, in which both sides 
 told etcd's cluster id, and becomes a later generation of it, as after a takeover. The Rust and Go libraries needed no
 change. A position file is accepted if it names the first cluster of the line.
 
-Giving the cluster etcd's own id would also have kept Python's sessions. But that id is how members that were given different files refuse each other.
+That holds after a takeover or a restore too. It is safe for the reason that a running watch is: the cluster answers "compacted"
+for every revision that it did not keep. Real runs showed that for a lost revision, and a resumed watch for a kept one.
+
+The cluster cannot have etcd's own id, which is how members that were given different files refuse each other. Python ended its
+session at any reply from another cluster. It now renews first, and keeps the lease if that cluster does, as the other libraries do.
 
 ## Comparing the contents
 
@@ -102,4 +106,8 @@ with the first comparison in one and perhaps lost sessions in the other. That si
 **A stock client with a password can lose its watches in etcd's own failover.** It logs in again for each new stream, and takes "leader changed"
 as final. That failed the fleet's test in three runs of five, before the cut-over. Those clients now avoid the member of etcd's that is killed.
 
-The other tests in `tests/go/move` also passed once against etcd 3.5.37.
+**One run lost its sessions after the way back, to a stall of etcd.** The sessions had already outlived their TTL on etcd. Its log then has
+logins that took 23.6 s, and each lease's expiry proposed more than once at the end of that time. The data was on an overloaded disk.
+The gate keeps it in memory.
+
+The tests in `tests/go/move` also pass against etcd 3.5.37.

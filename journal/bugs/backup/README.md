@@ -16,6 +16,7 @@ Written by `scripts/index-journal.py`.
 | [The bar on a removed member's certificate kept a successor out](bar-kept-a-successor-out.md) | The lane opens, and the answering end judges each call | current |
 | [An archive in a bucket was in the clear by default](bucket-in-the-clear.md) | An upload to a bucket needs `--encrypt-to` or `--no-encryption` | current |
 | [A clock that nothing had confirmed named seconds](clock-that-nothing-confirmed.md) | A span that only an unconfirmed clock dated is in doubt | current |
+| [A cut-over could open beside a running etcd, lose its writes, or undo another's seal](cut-over-races.md) | An open port counts as a running etcd, etcd is watched during the switch, and a cut-over that fails leaves any seal alone | current |
 | [Tokens after a late first start, or after a file that predates a jump](first-start-long-after-the-epoch.md) | A restored or imported folder records its epoch | current |
 | [Whoever can write to an archive can forge a backup](forged-backup.md) | Open: the cure needs a secret that only uploaders have | current |
 | [A takeover's founder served too soon](founder-opens-too-soon.md) | The successor is founded with `least_voters`, as a restored cluster with empty founders is | current |
