@@ -13,7 +13,6 @@ from ._waiting import Backoff, Signal, Tasks, log, now
 from ._wire import (
     NOT_FOUND,
     Json,
-    Origin,
     check_name,
     delete_op,
     encode,
@@ -173,7 +172,7 @@ class Registrar:
         alike = []
         for response, origin in await self.store.transact([get_op(key) for key in self._owned]):
             kv = key_in(response)
-            if kv and kv.value == self._keys[kv.key] and self._is_restored(kv.key, origin):
+            if kv and kv.value == self._keys[kv.key] and self._is_restored(kv.key, origin.cluster):
                 alike.append(kv)
         own = [kv for kv in alike if self._owned[kv.key].is_renamed_to(kv.lease)]
         # A backup may have an earlier run's key. During the hold, it cannot be a newer one's.
@@ -189,8 +188,8 @@ class Registrar:
             return int(status.get("node", {}).get("grants_held_seconds", 0)) > 0
         return False
 
-    def _is_restored(self, key: str, origin: Origin) -> bool:
-        return key in self._owned and self._owned[key].cluster != origin.cluster
+    def _is_restored(self, key: str, cluster: str) -> bool:
+        return key in self._owned and self._owned[key].cluster != cluster
 
     def _deletions(self, lease: Lease) -> list[Json]:
         return [if_op([leased_by(key, lease.id)], [delete_op(key)]) for key in self._keys]
@@ -228,7 +227,7 @@ class Registrar:
         also takes a key that has its value, unless that has been put since.
         """
         put, otherwise = [put_op(key, self._keys[key], lease.id), get_op(key)], get_op(key)
-        if self._is_restored(key, lease.granted):
+        if self._is_restored(key, lease.cluster):
             is_same = {"key": encode(key), "target": "VALUE", "value": encode(self._keys[key])}
             if_same = if_op([is_same], put, [otherwise])
             otherwise = if_op(lease.has_sibling(key), [otherwise], [if_same])

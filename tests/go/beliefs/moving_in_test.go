@@ -42,7 +42,7 @@ func TestRuleOfMovingIn(t *testing.T) {
 		s.run(tidewater(slices.Concat([]string{"import", file, "--follow", begun.Cluster}, heir.Flags)...))
 		require.NoError(t, heir.Start())
 		require.NoError(t, heirs.WaitReady(s.ctx))
-		output, _ = move("cut-over", "--switch", "false").CombinedOutput()
+		output, _ = move("cut-over", "--switch", "false", "--expendable-ttl", "8s").CombinedOutput()
 		require.Contains(t, string(output), "both renew sessions")
 		s.giveWayTo(heir)
 		require.NoError(t, move("cut-over", "--switch", "true").Run())
