@@ -1,6 +1,6 @@
 # Headroom: how many times its fleet a cluster holds
 
-> Area: operations. Status: current. Result: `profile` and `drill --find-limit` came within 14% of real Go clients in four cases on small clusters.
+> Area: operations. Status: current. Result: `profile` and `drill --find-limit` came within 14% of etcd's real Go clients in four cases on small clusters, and 30% over the Go module's in one, which misses the aim of a quarter.
 
 **Problem.** Whoever approves a move asks whether the cluster will survive *their* blip. The drill played only its own fleet, at one size, and said nothing of a given cluster's resources.
 
@@ -28,10 +28,13 @@
 | Heavy, link | 436; 476 | 382; 436 | +14% | Network |
 | Usual, link, two down | 336; 367 | 294; 336 | +14% | Network |
 | Heavy, CPU, two down | 367; 400 | 418; 477 | −12% | CPU |
+| Go module, link | 1,200; 1,309 | 923; 1,052 | **+30%** | Network |
 
 The three equal errors are the search's step, not a law: real clients failed at the drill's figure, and held one step below it. The drill's client lacks grpc-go's pings and a header, so the figure tends to err on the unsafe side. No run has checked it at full size or with TLS.
 
-The command first counted 0.85 of the drill's Go clients, and then 0.9. Both factors were fitted to these four runs and judged on them. With 0.9 the errors were +3%, +3%, +3% and −21%, so the worst was larger than with none. The command now reports what it played, and the manual gives the range.
+The Go module's run came later, at a load average of 350 to 500, and is the only one that misses a quarter. The two searches' steps leave the true error between +14% and +42%. One cause may be that its profile was of 12 services, where eight draws give five distinct views, while a larger real fleet has more. That is not checked.
+
+The command first counted 0.85 of the drill's Go clients, and then 0.9. Both factors were fitted to the first four runs and judged on them. With 0.9 the errors were +3%, +3%, +3% and −21%, so the worst was larger than with none. The command now reports what it played, and the manual gives the range.
 
 ## What failed
 
@@ -39,5 +42,5 @@ The command first counted 0.85 of the drill's Go clients, and then 0.9. Both fac
 - A link first counted as full at a queue of 50 ms. With two voters down it was full at 31 ms. The bound is now the node's own 20 ms.
 - The fullest resource is not the cause: a node without CPU also has a queue to its peers. Resources with a known limit come first.
 - With one endpoint each and a voter down, the search went down to one instance and blamed nothing. It now says that some instances would know only dead nodes.
-- The Go module's case has no result. At 1,200 instances the drill reported a split expiry. Its Attach client then deleted the candidacy of an unanswered join, which the record takes for the lease's end; that is the likely cause, and joins no longer do it. The case has not been run since.
+- The Go module's first run had no result. At 1,200 instances the drill reported a split expiry. Its Attach client then deleted the candidacy of an unanswered join, which the record takes for the lease's end; that is the likely cause, and joins no longer do it. Five trials of 1,200 to 2,400 instances have since shown none.
 - Each size is tried once, so one chance election lowers the result. On starved cores that happened at 7 instances.
