@@ -57,6 +57,7 @@ fn a_fleet_behind_starved_replicas_gets_through() {
     assert!(STARVED.is_met_by(&outcome), "{outcome}");
 }
 
+/// The model leaves out the feed, so this says nothing of the open bug scale-1 on real replicas.
 #[test]
 fn a_fleet_of_400_000_behind_starved_replicas_gets_through() {
     let setting = Setting {

@@ -65,6 +65,14 @@ impl<F: Fn(u64, u64) -> Pipe> Pipes<F> {
         }
     }
 
+    /// What is queued arrives so many times sooner, as when every link gains room.
+    pub fn hasten(&mut self, now: Duration, times: u32) {
+        let sooner = |at: Duration| at.min(now) + at.saturating_sub(now) / times;
+        for (first, last, _) in self.connections.values_mut().flat_map(|it| &mut it.queue) {
+            (*first, *last) = (sooner(*first), sooner(*last));
+        }
+    }
+
     fn send(&mut self, from: u64, to: u64, bytes: Bytes, now: Duration) {
         let lane = Message::decode(bytes.clone()).unwrap().lane();
         let others =

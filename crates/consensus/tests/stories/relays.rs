@@ -1,6 +1,7 @@
 //! Replicas on slow paths, and the log is 200 KB a second.
 
 use tidewater_consensus::Event;
+use tidewater_wire::NodeId;
 
 use crate::cluster::*;
 use crate::pipes::{Pipe, Pipes};
@@ -29,12 +30,28 @@ fn replicas_that_have_overfilled_the_followers_links_all_serve_once_there_is_roo
     });
     (0..100).for_each(|_| write(&mut cluster, &mut pipes));
     assert!(!cluster.all_serve());
-    copies.set(36);
-    // What a pipe has queued keeps its old pace.
-    assert!((0..300).any(|_| {
+    copies.set(5 * 7);
+    pipes.hasten(cluster.now, 5);
+    assert!((0..150).any(|_| {
         write(&mut cluster, &mut pipes);
         cluster.all_serve()
     }));
+}
+
+#[test]
+fn a_replica_leaves_another_that_it_names_if_the_path_turns_slow() {
+    let (mut cluster, fed) = (arranged(1), REPLICA + 1);
+    cluster.start(fed);
+    cluster.core(fed).set_sources(vec![NodeId(REPLICA)]);
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.source(fed), Some(REPLICA));
+    let mut pipes = Pipes::new(|from, to| match (from, to) == (REPLICA, fed) {
+        true => Pipe::BytesPerSecond(LOG_BYTES_PER_SECOND / 10),
+        false => Pipe::Perfect,
+    });
+    (0..60).for_each(|_| write(&mut cluster, &mut pipes));
+    assert!(cluster.saw(fed, Event::SourceShunned));
+    assert!(cluster.all_serve());
 }
 
 #[test]

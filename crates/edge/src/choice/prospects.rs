@@ -60,6 +60,8 @@ struct Known {
     heard_at: Duration,
     lag: Duration,
     worst: Duration,
+    /// Since its link was opened. Until then its lag is that of its start, and says nothing.
+    has_served: bool,
 }
 
 impl Prospects {
@@ -86,7 +88,9 @@ impl Prospects {
         let known = &mut self.known[place];
         let passed = self.now - std::mem::replace(&mut known.heard_at, self.now);
         let kept = |memory| (-passed.div_duration_f64(memory)).exp();
-        let (lag, old) = (Duration::from_micros(prospect.lag), kept(AVERAGED_OVER));
+        known.has_served |= prospect.is_serving;
+        let lag = Duration::from_micros(prospect.lag) * u32::from(known.has_served);
+        let old = kept(AVERAGED_OVER);
         known.lag = known.lag.mul_f64(old) + lag.mul_f64(1.0 - old);
         let remembered = known.worst.min(WORST_REMEMBERED);
         known.worst = known.lag.max(remembered.mul_f64(kept(REMEMBERED_FOR)));
@@ -94,7 +98,8 @@ impl Prospects {
     }
 
     pub fn lose(&mut self, place: usize) {
-        self.known[place].prospect = Prospect::default();
+        let known = &mut self.known[place];
+        (known.prospect, known.has_served) = (Prospect::default(), false);
     }
 
     /// A source's lag now, and its worst of late.
@@ -270,6 +275,25 @@ mod tests {
         }
         fleet.run(1, |_, _| 0);
         assert!(fleet.prospects.lags(0).1 >= 4 * BEAT);
+    }
+
+    #[test]
+    fn a_restarted_follower_is_not_remembered_for_its_start() {
+        let mut fleet = Fleet::on((0..60).map(|it| 1 + it % 3));
+        let starting = Prospect {
+            lag: 2_000_000,
+            ..Prospect::default()
+        };
+        for _ in 0..10 {
+            fleet.now += BEAT;
+            for place in 1..5 {
+                let prospect = fleet.prospects.known[place].prospect.clone();
+                fleet.prospects.hear(place, prospect, fleet.now);
+            }
+            fleet.prospects.hear(0, starting.clone(), fleet.now);
+        }
+        fleet.run(10, |_, _| 0);
+        assert_eq!(fleet.counts(), [15, 15, 15, 15, 0]);
     }
 
     #[test]

@@ -12,6 +12,8 @@ const ECHO: Duration = Duration::from_millis(200);
 /// After one queue a burst is spread over this time, and after each further one over more.
 const FIRST_SPREAD: Duration = Duration::from_millis(400);
 const SLOWDOWN: f64 = 1.25;
+/// Deliveries are a burst only beyond what this time has had. To spread a steady flow would throttle it.
+const USUAL_OVER: Duration = Duration::from_secs(5);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
@@ -22,6 +24,8 @@ pub struct Spacing {
     /// The deliveries of the last [`ECHO`], and the most that have lately waited. Both fade.
     recent: f64,
     audience: f64,
+    /// What `recent` has been on average.
+    usual: f64,
     /// The time up to which deliveries have been paid for.
     spent_until: Instant,
 }
@@ -34,6 +38,7 @@ impl Spacing {
             since_lesson: ECHO,
             recent: 0.0,
             audience: 0.0,
+            usual: 0.0,
             spent_until: now,
         }
     }
@@ -43,8 +48,9 @@ impl Spacing {
         self.learnt = self.learnt.mul_f64(kept(REMEMBERED_FOR));
         self.audience = (self.audience * kept(self.tuning.stale_after)).max(waiting as f64);
         self.recent *= kept(ECHO);
+        self.usual += (self.recent - self.usual) * (1.0 - kept(USUAL_OVER));
         self.since_lesson += passed;
-        let is_burst = self.recent > f64::from(2 * self.tuning.early_deliveries);
+        let is_burst = self.recent > 1.5 * self.usual + f64::from(2 * self.tuning.early_deliveries);
         if is_burst && link > self.tuning.crowded / 2 && self.since_lesson >= ECHO {
             let first = FIRST_SPREAD.div_f64(self.audience.max(self.recent));
             self.learnt = self.gap().mul_f64(SLOWDOWN).max(first);

@@ -173,3 +173,29 @@ fn a_burst_that_overflows_the_link_slows_the_next_ones_for_a_while() {
     deliveries.tick(100 * apart, Duration::ZERO, 0.0, 0.0);
     assert!(fan_out(&mut deliveries, start + apart * 124).1 < Duration::from_millis(50));
 }
+
+/// 1,500 connections are owed 5,000 events a second, and the link has one queue of 12 ms for 0.1 s.
+#[test]
+fn a_passing_queue_does_not_slow_steady_events() {
+    let start = Instant::now();
+    let mut deliveries = Deliveries::new(TUNING, start);
+    let (mut owed_since, mut slowest) = (vec![None; 1500], Duration::ZERO);
+    for millis in 0..30_000 {
+        let now = start + MS * millis;
+        for event in 5 * millis as usize..5 * (millis as usize + 1) {
+            let connection = event % owed_since.len();
+            if owed_since[connection].is_none() {
+                owed_since[connection] = Some(now);
+                deliveries.join(connection, Wait::Brief, now);
+            }
+        }
+        for connection in released(&mut deliveries, now) {
+            slowest = slowest.max(now - owed_since[connection].take().unwrap());
+        }
+        if millis % 20 == 0 {
+            let queue = 12 * u32::from((20_000..20_100).contains(&millis));
+            deliveries.tick(TUNING.tick, MS * queue, 0.0, 0.0);
+        }
+    }
+    assert!(slowest < 250 * MS, "{slowest:?}");
+}
