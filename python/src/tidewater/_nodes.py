@@ -23,7 +23,7 @@ LONGEST_IDLE = 20
 ADDRESSES_LAST = 5
 # Calls in flight to a node, besides urgent ones. Each takes a connection.
 MOST_CALLS = 8
-# Seconds for which a node that has been left goes after the others.
+# Seconds for which a node that has been left counts as tried, and a knock's answer as news.
 TRIES_LAST = 10
 
 
@@ -157,6 +157,8 @@ class Nodes:
         self.patience = Patience(random.random())
         self._resolved_at = 0.0
         self._search: asyncio.Task[None] | None = None
+        # The learnt node that the next move goes to, since it has answered a knock, and when.
+        self._fallback: tuple[Node, float] | None = None
 
     def start_threads(self) -> None:
         for name, host in self._hosts.items():
@@ -232,7 +234,8 @@ class Nodes:
         return node is self._order[0]
 
     def has_others(self) -> bool:
-        return len(self._order) > 1
+        """Tells whether it was given another node than the one in use."""
+        return any(not node.endpoint.is_learnt for node in self._order[1:])
 
     def may_hide_silence(self, node: Node) -> bool:
         """Tells whether a late call may have gone to a silent node behind this address.
@@ -250,7 +253,7 @@ class Nodes:
                 self.patience.spend()
                 self.patience.note_move(now())
             self._put_back()
-            if len(self._order) > 1:
+            if node is not self._order[0]:
                 node.until_left.interrupt()
             if now() > self._resolved_at + 1:
                 self._begin_look_ups()
@@ -268,7 +271,7 @@ class Nodes:
         else:
             due = max(owed_since, node.heard_at) + short
         is_due = now() >= max(due, node.doubted_at + short)
-        if is_due and not self.is_searching() and node is self._order[0] and self.has_others():
+        if is_due and not self.is_searching() and node is self._order[0] and len(self._order) > 1:
             self._search = self._tasks.start(self._leave_if_silent(node))
 
     def is_searching(self) -> bool:
@@ -283,16 +286,28 @@ class Nodes:
             node.until_silent.interrupt()
 
     def _put_back(self) -> None:
-        """Given nodes go first, unless they have lately been left.
+        """Given nodes go first. Once all have lately been left, it knocks on a learnt one.
 
-        One that has just been may be a proxy, with the learnt nodes behind a firewall. So it waits
-        for only one of those.
+        The given address may be a proxy's, with the learnt nodes behind a firewall. So no call
+        waits for one of those until it has answered.
         """
         left = self._order.pop(0)
         left.left_at, lately = now(), now() - TRIES_LAST
-        self._order.sort(key=lambda it: it.endpoint.is_learnt or it.left_at > lately)
-        given = sum(not each.endpoint.is_learnt for each in self._order)
-        self._order.insert(len(self._order) if left.endpoint.is_learnt else given + 1, left)
+        self._order.append(left)
+        self._order.sort(key=lambda it: it.endpoint.is_learnt)
+        learnt = [it for it in self._order if it.endpoint.is_learnt]
+        fallback, self._fallback = self._fallback, None
+        if not learnt or self._order[0].left_at <= lately:
+            return
+        if fallback and fallback[0] in learnt and fallback[0] is not left and fallback[1] > lately:
+            self._order.sort(key=lambda it: it is not fallback[0])
+        else:
+            self._order.sort(key=lambda it: it is learnt[0])
+            self._tasks.start(self._knock_on_fallback(learnt[0]))
+
+    async def _knock_on_fallback(self, node: Node) -> None:
+        if await node.answers_knock():
+            self._fallback = self._fallback or (node, now())
 
     def _shortened(self, wait: float, is_quick: bool) -> float:
         """A late session's loan shortens any wait, and it soon passes over a quick knock."""
@@ -340,6 +355,7 @@ class Nodes:
             log.warning("%s is silent, so the client moves to %s", node, other)
             self.leave(node, is_free=True)
             self._order.sort(key=lambda each: each is not other)
+            node.until_left.interrupt()
             node.until_silent.interrupt()
         finally:
             knocks.cancel()

@@ -3,6 +3,8 @@
 package beliefs
 
 import (
+	"io"
+	"net"
 	"net/http"
 	"os/exec"
 	"strings"
@@ -74,4 +76,26 @@ func TestRuleOfLearning(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, read.Header.Revision, "the stranger was written to")
 	})
+}
+
+// Java and Python learn nodes only since 0.6.0, so their programs may be behind a firewall unawares.
+func TestRuleOfLearningBehindAFirewall(t *testing.T) {
+	t.Parallel()
+	for _, member := range []client{"java", "python"} {
+		t.Run(string(member)+"/it only knocks on a learnt node that is silent", func(t *testing.T) {
+			s := member.site(t)
+			edge := s.joinBesideAnEdge()
+			edge.Kill()
+			silent, err := net.Listen("tcp", cluster.Address(edge.ClientURL))
+			require.NoError(t, err)
+			defer silent.Close()
+			s.loseTheGate()
+			require.NoError(t, silent.(*net.TCPListener).SetDeadline(time.Now().Add(patience)))
+			first, err := silent.Accept()
+			require.NoError(t, err)
+			defer first.Close()
+			_, err = first.Read(make([]byte, 1))
+			require.ErrorIs(t, err, io.EOF, "it has spoken to the silent node, and so waited for it")
+		})
+	}
 }

@@ -3,6 +3,7 @@ package faults
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,11 +41,12 @@ func TestEdgeThatLagsStops(t *testing.T) {
 		edges = append(edges, c.StartEdgeT(t, voters))
 	}
 	c.Delay(300*time.Millisecond, edges[0])
-	awaitMetric(t, edges[0], "tidewater_stopped", 1)
-	require.Error(t, edges[0].Ready())
-	for _, edge := range edges[1:] {
-		require.NoError(t, edge.Ready())
-	}
+	// It is one condition, since the permit is rightly withdrawn whenever the machine stalls the others.
+	isUnready := func(edge *cluster.Node) bool { return edge.Ready() != nil }
+	require.Eventually(t, func() bool {
+		stopped, _ := edges[0].Metric("tidewater_stopped")
+		return stopped == 1 && isUnready(edges[0]) && !slices.ContainsFunc(edges[1:], isUnready)
+	}, trial.Patience, pause, "the late edge has not stopped, or another has")
 }
 
 func TestEdgePrefersASourceInItsOwnSite(t *testing.T) {

@@ -149,12 +149,19 @@ func TestRollingUpgradeOfReplicasInTiers(t *testing.T) {
 					return strings.Contains(string(rows), "replica of "+relay.Name+" ")
 				})
 			})
-			order := slices.Concat(s.Replicas, s.Voters)
+			replicas := slices.Collect(slices.Chunk(s.Replicas, 4))
+			voters := slices.Collect(slices.Chunk(s.Voters, 1))
+			order := slices.Concat(replicas, voters)
 			if first == "voters" {
-				order = slices.Concat(s.Voters, s.Replicas)
+				order = slices.Concat(voters, replicas)
 			}
-			for _, node := range order {
-				s.install(node, os.Getenv(cluster.BinaryEnv))
+			for _, batch := range order {
+				s.Note("install this build on %v", batch)
+				for _, node := range batch {
+					s.stop(node)
+					node.Install(os.Getenv(cluster.BinaryEnv))
+				}
+				s.must(s.Mend())
 				for _, replica := range s.Replicas {
 					s.must(s.AwaitCommit(replica))
 				}

@@ -24,15 +24,15 @@ final class Backoff {
       refusedOn = link;
       refusedSince = Time.now();
     }
+    boolean hasOthers = router.nodes.hasGivenOtherThan(link.node);
     switch (failure.meaning()) {
       case LOGIN_EXPIRED -> link.login.forget(token);
       case STOPPING -> router.leave(link, failure.toString());
       case NODE_FAILED -> adviseAfter(0, failure, work);
       case NO_LEADER ->
         adviseAfter(router.patience.hurried(PATIENCE_WITH_NO_LEADER), failure, work);
-      case SLOW -> adviseAfter(router.nodes.size() > 1 ? 0 : NEVER, failure, work);
-      case OVERLOADED ->
-        adviseAfter(router.nodes.size() > 1 ? PATIENCE_WITH_LOAD : NEVER, failure, work);
+      case SLOW -> adviseAfter(hasOthers ? 0 : NEVER, failure, work);
+      case OVERLOADED -> adviseAfter(hasOthers ? PATIENCE_WITH_LOAD : NEVER, failure, work);
       case LOGIN_REFUSED, TENANT_LIMITED, FINAL -> router.note(link, failure.toString());
     }
     long pause = Time.jitter(Time.doubled(FIRST_PAUSE, failures++, LONGEST_PAUSE));

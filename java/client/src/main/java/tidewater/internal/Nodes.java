@@ -30,7 +30,7 @@ final class Nodes {
 
   private static final AtomicInteger SPELLINGS = new AtomicInteger();
 
-  /** A node that has been dialled or left goes after the others for this long. */
+  /** A node that has been dialled or left counts as tried for this long. */
   private static final long TRIES_LAST = 10 * Time.SECOND;
 
   private final Loop loop;
@@ -38,7 +38,6 @@ final class Nodes {
   /** Those that the cluster has named, which are only fallbacks. */
   private final List<Node> learnt = new ArrayList<>();
   private final Map<Node, Long> triedAt = new HashMap<>();
-  private boolean hasJustFallenBack;
   /** The endpoints that have a name, and no look-up in progress. */
   private final Set<URI> idleNames = new HashSet<>();
   private final Set<URI> names;
@@ -115,18 +114,24 @@ final class Nodes {
     confirmed.remove(node);
   }
 
-  /**
-   * The node that was dialled longest ago, or null if its name has yet to be looked up. Once all
-   * have lately been tried, they take turns with the learnt ones, which may be behind a firewall.
-   */
+  /** The given node that was dialled longest ago, or null if its name has yet to be looked up. */
   Node next() {
     List.copyOf(idleNames).forEach(this::refresh);
     if (line.isEmpty()) {
       return null;
     }
+    var node = line.get(0);
+    putLast(node);
+    return node;
+  }
+
+  /** The next learnt node, if there is one and every given one has lately been tried. */
+  Node nextFallback() {
     triedAt.values().removeIf(at -> Time.since(at) >= TRIES_LAST);
-    hasJustFallenBack = !hasJustFallenBack && !learnt.isEmpty() && triedAt.containsKey(line.get(0));
-    var node = (hasJustFallenBack ? learnt : line).get(0);
+    if (learnt.isEmpty() || !triedAt.keySet().containsAll(line)) {
+      return null;
+    }
+    var node = learnt.get(0);
     putLast(node);
     return node;
   }
@@ -141,7 +146,11 @@ final class Nodes {
   }
 
   int size() {
-    return line.size() + learnt.size();
+    return line.size();
+  }
+
+  boolean hasGivenOtherThan(Node node) {
+    return line.stream().anyMatch(it -> !it.equals(node));
   }
 
   private void refresh(URI endpoint) {

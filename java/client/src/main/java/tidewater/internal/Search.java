@@ -34,6 +34,8 @@ final class Search {
   private Scope pause;
   private int refusals;
   private Scope haste;
+  /** A learnt node that has answered a knock and is dialled next, or null. */
+  private Nodes.Node fallback;
 
   /** It goes on until its scope ends, and ends that once it is not needed. */
   Search(Router router, Scope scope, BooleanSupplier isNeeded, Consumer<Link> onGreeting) {
@@ -57,7 +59,7 @@ final class Search {
       scope.end();
       return;
     }
-    var node = router.nodes.next();
+    var node = fallback == null ? router.nodes.next() : fallback;
     if (node == null) {
       dialAfter(20 * Time.MILLISECOND);
       return;
@@ -68,8 +70,24 @@ final class Search {
     if (dials.size() == 2) {
       replaceable().open.end();
     }
+    if (fallback == null) {
+      knockOnFallback();
+    }
+    fallback = null;
     new Dial(node).begin();
     hastenLater();
+  }
+
+  /** The given address may be a proxy's, with the learnt nodes behind a firewall. None waits. */
+  private void knockOnFallback() {
+    var node = router.nodes.nextFallback();
+    if (node != null) {
+      Loop.CALLBACKS.execute(() -> {
+        if (answersKnock(node)) {
+          scope.execute(() -> fallback = fallback == null ? node : fallback);
+        }
+      });
+    }
   }
 
   /**
