@@ -32,6 +32,7 @@ Written by `scripts/index-journal.py`.
 | [After a full heap, a Java instance stayed unlisted or stale for good](java-stuck-after-a-full-heap.md) | A failed step sets a flag, which takes no memory | current |
 | [A Rust join that landed late stood in its elections](late-join-stood-in-rust.md) | The client watches the candidacies of an unanswered join for two minutes, and deletes any that turns up | current |
 | [The leads that the tests of the libraries left](leads-about-the-libraries.md) | Each lead was followed up, with a fix and a test where it was a bug | current |
+| [Learnt nodes slowed Java and Python behind a proxy](learnt-nodes-slowed-proxied-clients.md) | They dial a learnt node only once it has answered a knock, so a program of 0.5.0 behind a firewall is as quick as before | current |
 | [After a restore, a leaver deleted its replacement's key](leaver-deleted-its-replacement.md) | A leaver deletes a key only under its own renamed lease, or while grants are paused | current |
 | [Leaving deleted puts that it should have kept, and missed keys that it should have deleted](leaving-and-late-puts.md) | The clean-up takes only keys that the registration itself put | current |
 | [Leaving let a lock go under its work, hung, or released nothing](leaving-under-a-lock.md) | Each library's lease counts the grants that it has handed out | current |

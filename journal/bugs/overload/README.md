@@ -15,5 +15,6 @@ Written by `scripts/index-journal.py`.
 | [Moving sessions were still passed over in one storm of five](moving-sessions-passed-over.md) | A line of moving sessions that is 1 s late gets eight times the turns, which leaves one such storm in 96 | current |
 | [Clients with one connection stayed in a weak node's line](pollers-stayed-in-a-long-line.md) | A newcomer that checks health while its call waits may be sent on, and `load-x1` starts 70 instances a second, not 37 | current |
 | [A few clients on a slow path kept others from listing](slow-path-starved-lists.md) | While replies are abandoned and the link shows no queue, a reply also stands in a second line if its address has had no slow reply for a minute | current |
+| [One passing queue throttled a shard's steady events](spacing-throttled-steady-events.md) | Only deliveries well beyond the last seconds' usual rate count as a burst that is to be spread | current |
 | [Under TLS, `status` waited behind newcomers](status-waited-behind-newcomers.md) | A question to one node lists `tidewater-session`, so its handshake does not wait | current |
 | [Two readers could limit a node's writes for as long as they liked](two-readers-limited-a-node.md) | Only root's watches slow other clients, and each for at most 8 s on end | current |

@@ -17,4 +17,5 @@ Written by `scripts/index-journal.py`.
 | [Replicas kept slow sources, hid slow links, and made overload worse](replicas-misjudged.md) | A replica leaves a source on which it gains no ground | current |
 | [Replicas that were seeded from one folder shared an id](replicas-shared-an-id.md) | A replica on a copied folder draws a new id | current |
 | [Replicas that were all behind sent their clients to each other](replicas-shed-together.md) | Open: the fix broke a promise about watches, and was undone | current |
+| [Edges held a source's start against it](restarted-source-was-shunned.md) | A source's lag counts only once it has served on that link | current |
 | [`kick`, `top` and `locks` left out a silent replica](silent-replica-left-out.md) | Each node remembers for ten minutes the replicas that have left its roster, and the commands ask those too | current |
