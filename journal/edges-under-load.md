@@ -36,6 +36,8 @@ One cost adds up site, lag, leadership and count. `choice/prospects.rs` has it, 
 | For each 100 ms | Stalls that all followers have in turn made 62 moves in 48 s of the model |
 | **The square of the lag, over 150 ms** | Chosen. The memory then had to grow from 15 to 25 s, or a follower that lags only under its edges caused 90 moves a minute |
 | After a move that fails, wait ten times as long | An edge stayed 12 s on a stuttering source. There is now no wait |
+| No limit on moves | Sixty real edges made 550 moves in 25 s while all followers lagged by turns. Each move made its new source lag, and the p99 of starts rose from 5 to 9.6 s |
+| **A tenth of a follower's edges leave in a second, and each then rests for 5 to 20 s** | Chosen. A replay of that run's lags, without the moves' own effect, makes 37 to 45 moves in place of 187. Edges still leave at once from a source that is far behind the other followers, and quickly from a leader |
 
 ## An event for every client
 

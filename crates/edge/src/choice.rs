@@ -13,7 +13,7 @@ use tidewater_node::{EdgeLane, EdgeLink, LinkReader, LinkWriter};
 use tidewater_wire::{ClusterId, Generation, Url};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-pub use self::prospects::{Prospect, Prospects};
+pub use self::prospects::{INTOLERABLE_LAG, Prospect, Prospects, Rest};
 use crate::{invalid, shared::Shared};
 
 /// After the first good offer, others are awaited for this long.
@@ -87,9 +87,9 @@ pub async fn choose(shared: &Shared, left: Option<&Url>) -> anyhow::Result<Sourc
 }
 
 /// A source that would cost this edge less than the `present` one does.
-pub async fn better_than(shared: &Shared, present: usize) -> Option<Source> {
+pub async fn better_than(shared: &Shared, present: usize, rest: Rest) -> Option<Source> {
     let prospects = &shared.vitals.prospects;
-    let place = (prospects.lock()).better_than(present, rand::random)?;
+    let place = (prospects.lock()).better_than(present, rest.is_over(uptime()), rand::random)?;
     let source = timeout(OTHER_SOURCES, dial(shared, place))
         .await
         .ok()?

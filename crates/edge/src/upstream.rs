@@ -26,7 +26,7 @@ use tokio::{
 use crate::{
     BEAT,
     backend::Edge,
-    choice::{self, Source},
+    choice::{self, INTOLERABLE_LAG, Rest, Source},
     control, invalid, micros,
     shared::{Shared, Waiter},
 };
@@ -45,8 +45,6 @@ const LOOK_AROUND: Range<Duration> = Duration::from_millis(100)..Duration::from_
 /// To move, it holds its questions up for this long and four of its source's lags, within the second figure.
 const MOVE_STALL: Duration = Duration::from_millis(100);
 const LONGEST_MOVE_STALL: Duration = Duration::from_secs(2);
-/// A source that is so far behind is left even if waiters then lose their places.
-const INTOLERABLE_LAG: Duration = Duration::from_millis(500);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(25);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -96,6 +94,7 @@ struct Upstream<'a> {
     /// How long the present source may confirm nothing.
     patience: Cell<Duration>,
     has_state: Cell<bool>,
+    rest: Cell<Rest>,
 }
 
 /// One link's times, by the edge's clock.
@@ -118,6 +117,7 @@ impl<'a> Upstream<'a> {
             last_probe_took: Cell::new(Duration::ZERO),
             patience: Cell::new(STALL),
             has_state: Cell::new(false),
+            rest: Cell::default(),
         }
     }
 
@@ -187,10 +187,11 @@ impl<'a> Upstream<'a> {
             let must_leave = lag >= INTOLERABLE_LAG;
             let oldest = self.shared.outbox.lock().questions.oldest_effect();
             if (must_leave || oldest.is_none_or(|since| uptime() < since + patience))
-                && let Some(better) = choice::better_than(self.shared, place).await
+                && let Some(better) = choice::better_than(self.shared, place, self.rest.get()).await
             {
                 link.is_parting.set(true);
                 if self.await_effects(patience).await || must_leave {
+                    self.rest.set(self.rest.get().after_move(uptime()));
                     return better;
                 }
                 link.is_parting.set(false);

@@ -9,8 +9,11 @@
 //! | Is behind, or silent | One share at 150 ms beyond what the best have lately lagged, and four at twice that |
 //! | Is in another site | More than all the edges together |
 //!
-//! The present source is judged by its lag now, and the others by their worst of late. So edges leave
-//! at once, and come back one by one.
+//! The present source is judged by its lag now, and the others by their worst of late.
+//!
+//! A move stalls the edge's writes and loads its new source, which may then lag in turn. So few leave a
+//! follower at a time, and each then takes a [`Rest`]. Only a source that is far behind other followers
+//! is left at once.
 
 use std::time::Duration;
 
@@ -27,6 +30,34 @@ const WORST_REMEMBERED: Duration = Duration::from_millis(500);
 /// An edge is sure to move for a gain of so many shares. For less it leaves that to chance, or all that see
 /// the same figures would move together.
 const SURE_GAIN: f64 = 2.0;
+/// A source this far behind is left even if waiters then lose their places.
+pub const INTOLERABLE_LAG: Duration = Duration::from_millis(500);
+/// The part of a follower's edges that leave it in a second, or one edge if that is more.
+const MOST_LEAVING: f64 = 0.1;
+const LOOKS_PER_SECOND: f64 = 4.0;
+const FIRST_REST: Duration = Duration::from_secs(5);
+const LONGEST_REST: Duration = Duration::from_secs(20);
+
+/// How long an edge stays where it has chosen to go. It doubles if the edge soon moves again.
+#[derive(Clone, Copy, Default)]
+pub struct Rest {
+    until: Duration,
+    span: Duration,
+}
+
+impl Rest {
+    #[must_use]
+    pub fn after_move(self, now: Duration) -> Self {
+        let last = self.span * u32::from(now < self.until + LONGEST_REST);
+        let span = (2 * last).clamp(FIRST_REST, LONGEST_REST);
+        let until = now + span;
+        Self { until, span }
+    }
+
+    pub fn is_over(self, now: Duration) -> bool {
+        now >= self.until
+    }
+}
 
 /// What a possible source says of itself.
 #[derive(Clone, Message)]
@@ -112,8 +143,22 @@ impl Prospects {
         self.cost(place, 1, self.lags(place).1) + chance
     }
 
-    /// Where an edge that is fed from `present` should now go, if anywhere. Ask a few times a second.
-    pub fn better_than(&self, present: usize, mut chance: impl FnMut() -> f64) -> Option<usize> {
+    /// Where an edge that is fed from `present` should now go, if anywhere. Ask four times a second.
+    pub fn better_than(
+        &self,
+        present: usize,
+        is_rested: bool,
+        mut chance: impl FnMut() -> f64,
+    ) -> Option<usize> {
+        let source = &self.known[present];
+        let is_far_behind = source.lag >= INTOLERABLE_LAG + 2 * self.tolerated();
+        let trickle = MOST_LEAVING.max(f64::from(source.prospect.edges.max(1)).recip());
+        let (least, most) = match is_rested {
+            _ if is_far_behind => (0.0, 1.0),
+            false => return None,
+            true if source.prospect.is_leader => (trickle / LOOKS_PER_SECOND, 1.0),
+            true => (0.0, trickle / LOOKS_PER_SECOND),
+        };
         let (place, gain) = (0..self.known.len())
             .filter(|&it| it != present && self.known[it].prospect.is_serving)
             .map(|it| (it, self.gain(present, it)))
@@ -121,7 +166,7 @@ impl Prospects {
             .map(|(it, gain)| (it, gain, gain * chance()))
             .max_by(|a, b| a.2.total_cmp(&b.2))
             .map(|(it, gain, _)| (it, gain))?;
-        (chance() * SURE_GAIN < gain).then_some(place)
+        (chance() < (gain / SURE_GAIN).clamp(least, most)).then_some(place)
     }
 
     /// What a move would save, beyond half an edge.
@@ -177,15 +222,18 @@ mod tests {
     struct Fleet {
         prospects: Prospects,
         places: Vec<usize>,
+        rests: Vec<Rest>,
         now: Duration,
         rng: Xoshiro256PlusPlus,
     }
 
     impl Fleet {
         fn on(places: impl Iterator<Item = usize>) -> Self {
+            let places = Vec::from_iter(places);
             Self {
                 prospects: Prospects::new(5, String::new(), BEAT),
-                places: places.collect(),
+                rests: vec![Rest::default(); places.len()],
+                places,
                 now: Duration::ZERO,
                 rng: SeedableRng::seed_from_u64(1),
             }
@@ -210,10 +258,13 @@ mod tests {
                     };
                     (self.prospects).hear(place, prospect, self.now);
                 }
-                for place in self.places.iter_mut().skip(beat % 2).step_by(2) {
-                    let better = (self.prospects).better_than(*place, || self.rng.random());
-                    moves += usize::from(better.is_some());
-                    *place = better.unwrap_or(*place);
+                let edges = self.places.iter_mut().zip(&mut self.rests);
+                for (place, rest) in edges.skip(beat % 2).step_by(2) {
+                    let (is_rested, chance) = (rest.is_over(self.now), || self.rng.random());
+                    if let Some(better) = self.prospects.better_than(*place, is_rested, chance) {
+                        (*place, *rest) = (better, rest.after_move(self.now));
+                        moves += 1;
+                    }
                 }
             }
             moves
@@ -294,6 +345,23 @@ mod tests {
         }
         fleet.run(10, |_, _| 0);
         assert_eq!(fleet.counts(), [15, 15, 15, 15, 0]);
+    }
+
+    /// Tenths of a second that three followers lagged, by the second, while 400,000 instances started.
+    /// The fourth had died, and stands here as a copy of the first.
+    #[test]
+    fn followers_that_all_lag_by_turns_trade_few_edges() {
+        let first = [1, 1, 2, 7, 10, 12, 0, 2, 0, 3, 4, 5, 6, 1, 1, 5, 4, 4, 2, 2];
+        let second = [0, 1, 5, 7, 8, 10, 2, 1, 4, 5, 7, 6, 3, 3, 5, 6, 5, 3, 5, 5];
+        let third = [0, 1, 2, 4, 8, 10, 1, 1, 2, 1, 2, 0, 2, 1, 1, 1, 0, 0, 0, 0];
+        let (mut fleet, mut moves) = (Fleet::on((0..60).map(|it| it % 4)), 0);
+        for at in 0..20 {
+            let tenths = [first[at], second[at], third[at], first[at], 0];
+            let moved = fleet.run(1, |place, _| 100 * tenths[place]);
+            assert!(moved <= 10, "{moved} in second {at}");
+            moves += moved;
+        }
+        assert!(moves < 60, "{moves}");
     }
 
     #[test]
