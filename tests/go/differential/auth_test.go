@@ -1,6 +1,8 @@
 package differential
 
 import (
+	"bytes"
+
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -48,9 +50,26 @@ func (p *pair) grantPermission(role string) {
 	permission := &authpb.Permission{PermType: authpb.Permission_Type(pick(p, 0, 1, 2, 2)), Key: key, RangeEnd: end}
 	if p.oneIn(30) {
 		permission = nil
+	} else if p.etcdMayRepeat(role, permission) {
+		return
 	}
 	request := &pb.AuthRoleGrantPermissionRequest{Name: role, Perm: permission}
-	p.call("Auth/RoleGrantPermission", request, &pb.AuthRoleGrantPermissionResponse{})
+	if p.call("Auth/RoleGrantPermission", request, &pb.AuthRoleGrantPermissionResponse{}) {
+		p.granted[role] = append(p.granted[role], permission)
+	}
+}
+
+// etcdMayRepeat reports a range that the role has been granted before, as has another with the same
+// start. See deliberate_test.go.
+func (p *pair) etcdMayRepeat(role string, asked *authpb.Permission) bool {
+	var isRepeat, hasNeighbour bool
+	for _, old := range p.granted[role] {
+		if bytes.Equal(old.Key, asked.Key) {
+			isSame := bytes.Equal(old.RangeEnd, asked.RangeEnd)
+			isRepeat, hasNeighbour = isRepeat || isSame, hasNeighbour || !isSame
+		}
+	}
+	return isRepeat && hasNeighbour
 }
 
 func (p *pair) login(user string) {

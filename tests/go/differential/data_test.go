@@ -20,7 +20,8 @@ const longTTL = 3600
 func (p *pair) dataCall() {
 	switch n := p.IntN(100); {
 	case n < 25:
-		p.call("KV/Put", p.put(), &pb.PutResponse{})
+		put := p.put()
+		p.callOnLease(put.Lease, "KV/Put", put, &pb.PutResponse{})
 	case n < 48:
 		p.call("KV/Range", p.read(), &pb.RangeResponse{})
 	case n < 52:
@@ -31,9 +32,12 @@ func (p *pair) dataCall() {
 		p.runTxn(p.txn(3))
 	case n < 89:
 		ttl := pick[int64](p, longTTL, longTTL, 2*longTTL, 9_000_000_000, 9_000_000_001)
-		p.call("Lease/LeaseGrant", &pb.LeaseGrantRequest{ID: p.lease(), TTL: ttl}, &pb.LeaseGrantResponse{})
+		if id := p.lease(); p.call("Lease/LeaseGrant", &pb.LeaseGrantRequest{ID: id, TTL: ttl}, &pb.LeaseGrantResponse{}) {
+			p.owners[id] = p.user
+		}
 	case n < 91:
-		p.call("Lease/LeaseRevoke", &pb.LeaseRevokeRequest{ID: p.lease()}, &pb.LeaseRevokeResponse{})
+		id := p.lease()
+		p.callOnLease(id, "Lease/LeaseRevoke", &pb.LeaseRevokeRequest{ID: id}, &pb.LeaseRevokeResponse{})
 	case n < 95:
 		request := &pb.LeaseTimeToLiveRequest{ID: p.lease(), Keys: p.oneIn(2)}
 		p.call("Lease/LeaseTimeToLive", request, &pb.LeaseTimeToLiveResponse{})
@@ -189,10 +193,36 @@ func txnOp(r *pb.TxnRequest) *pb.RequestOp {
 
 func (p *pair) runTxn(txn *pb.TxnRequest) {
 	ours := p.ask(p.ours, "KV/Txn", txn, &pb.TxnResponse{})
-	if errors.Is(ours.err, rpctypes.ErrGRPCDuplicateKey) && etcdMayMissDuplicate(txn, false) {
+	if errors.Is(ours.err, rpctypes.ErrGRPCDuplicateKey) && etcdMayMissDuplicate(txn, false) || p.isDeniedAnothersLease(ours, leasesOf(txn)...) {
 		return
 	}
 	p.agree("KV/Txn", txn, p.ask(p.etcd, "KV/Txn", txn, &pb.TxnResponse{}), ours)
+}
+
+func leasesOf(txn *pb.TxnRequest) (leases []int64) {
+	for _, op := range slices.Concat(txn.GetSuccess(), txn.GetFailure()) {
+		leases = append(append(leases, op.GetRequestPut().GetLease()), leasesOf(op.GetRequestTxn())...)
+	}
+	return leases
+}
+
+func (p *pair) callOnLease(lease int64, method string, request, response proto.Message) {
+	if ours := p.ask(p.ours, method, request, response); !p.isDeniedAnothersLease(ours, lease) {
+		p.agree(method, request, p.ask(p.etcd, method, request, response), ours)
+	}
+}
+
+// isDeniedAnothersLease reports a denial of a call that names another user's lease without keys.
+// etcd must not get that call. See deliberate_test.go.
+func (p *pair) isDeniedAnothersLease(ours answer, leases ...int64) bool {
+	return errors.Is(ours.err, rpctypes.ErrGRPCPermissionDenied) && slices.ContainsFunc(leases, func(id int64) bool {
+		if owner := p.owners[id]; owner == "" || owner == p.user {
+			return false
+		}
+		got := p.ask(p.etcd, "Lease/LeaseTimeToLive", &pb.LeaseTimeToLiveRequest{ID: id, Keys: true}, &pb.LeaseTimeToLiveResponse{})
+		lease := got.response.(*pb.LeaseTimeToLiveResponse)
+		return got.err == nil && lease.TTL > 0 && len(lease.Keys) == 0
+	})
 }
 
 // etcdMayMissDuplicate reports an endless or nested delete. See deliberate_test.go.
@@ -212,17 +242,21 @@ func (p *pair) compact() {
 	}
 }
 
-// rangeStream compares the chunks merged, since each server cuts them its own way.
 func (p *pair) rangeStream() {
 	request := p.read()
 	// Here etcd would sort each chunk by itself.
 	if request.SortOrder == pb.RangeRequest_NONE && len(request.RangeEnd) > 0 {
 		request.SortTarget = pb.RangeRequest_KEY
 	}
+	p.streamRange(request)
+}
+
+// streamRange compares the chunks merged, since each server cuts them its own way.
+func (p *pair) streamRange(request *pb.RangeRequest) {
 	ask := func(s *side) answer {
 		ctx, cancel := p.context(s, patience)
 		defer cancel()
-		stream, err := pb.NewKVClient(pick(p, s.nodes...)).RangeStream(ctx, request)
+		stream, err := pb.NewKVClient(s.anyNode()).RangeStream(ctx, request)
 		require.NoError(p.t, err)
 		merged := &pb.RangeResponse{}
 		for {
@@ -243,14 +277,16 @@ func (p *pair) keepAlive() {
 	ask := func(s *side) answer {
 		ctx, cancel := p.context(s, patience)
 		defer cancel()
-		stream, err := pb.NewLeaseClient(pick(p, s.nodes...)).LeaseKeepAlive(ctx)
+		stream, err := pb.NewLeaseClient(s.anyNode()).LeaseKeepAlive(ctx)
 		require.NoError(p.t, err)
 		// If the stream has ended already, Recv says why.
 		_ = stream.Send(request)
 		response, err := stream.Recv()
 		return answer{response, err}
 	}
-	p.agree("Lease/LeaseKeepAlive", request, ask(p.etcd), ask(p.ours))
+	if ours := ask(p.ours); !p.isDeniedAnothersLease(ours, request.ID) {
+		p.agree("Lease/LeaseKeepAlive", request, ask(p.etcd), ours)
+	}
 }
 
 // expireLease lets a lease with a few keys run out on both sides.

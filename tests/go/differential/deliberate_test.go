@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -97,4 +98,42 @@ func TestAFailedLoginDoesNotRevealAUserWithoutPassword(t *testing.T) {
 	login := &pb.AuthenticateRequest{Name: "robot", Password: "guess"}
 	require.ErrorContains(t, p.ask(p.etcd, "Auth/Authenticate", login, &pb.AuthenticateResponse{}).err, noPasswordUser)
 	require.ErrorIs(t, p.ask(p.ours, "Auth/Authenticate", login, &pb.AuthenticateResponse{}).err, rpctypes.ErrGRPCAuthFailed)
+}
+
+func TestALeaseWithoutKeysIsNotEveryUsers(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, 0, 0)
+	p.addUsers()
+	p.addUser("guest", false)
+	for p.ours.tokens["guest"] == "" {
+		p.login("guest")
+	}
+	require.True(t, p.call("Lease/LeaseGrant", &pb.LeaseGrantRequest{ID: 7, TTL: longTTL}, &pb.LeaseGrantResponse{}))
+	p.user = "guest"
+	revoke := &pb.LeaseRevokeRequest{ID: 7}
+	require.NoError(t, p.ask(p.etcd, "Lease/LeaseRevoke", revoke, &pb.LeaseRevokeResponse{}).err)
+	require.ErrorIs(t, p.ask(p.ours, "Lease/LeaseRevoke", revoke, &pb.LeaseRevokeResponse{}).err, rpctypes.ErrGRPCPermissionDenied)
+}
+
+func TestAGrantOnTheSameRangeAlwaysReplacesThePermission(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, 0, 0)
+	p.call("Auth/RoleAdd", &pb.AuthRoleAddRequest{Name: "role"}, &pb.AuthRoleAddResponse{})
+	for _, permission := range []*authpb.Permission{
+		{Key: []byte("a")},
+		{Key: []byte("a"), RangeEnd: []byte("b"), PermType: authpb.Permission_READWRITE},
+		{Key: []byte("a"), RangeEnd: []byte("b")},
+	} {
+		request := &pb.AuthRoleGrantPermissionRequest{Name: "role", Perm: permission}
+		require.True(t, p.call("Auth/RoleGrantPermission", request, &pb.AuthRoleGrantPermissionResponse{}))
+	}
+	types := func(s *side) (types []string) {
+		got := p.ask(s, "Auth/RoleGet", &pb.AuthRoleGetRequest{Role: "role"}, &pb.AuthRoleGetResponse{})
+		for _, permission := range got.response.(*pb.AuthRoleGetResponse).Perm {
+			types = append(types, permission.PermType.String())
+		}
+		return types
+	}
+	require.Equal(t, []string{"READ", "READWRITE", "READ"}, types(p.etcd))
+	require.Equal(t, []string{"READ", "READ"}, types(p.ours))
 }

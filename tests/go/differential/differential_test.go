@@ -15,6 +15,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 var (
@@ -49,6 +51,16 @@ func runWithEtcd(m *testing.M) error {
 func TestRandomCallsGetEtcdsAnswers(t *testing.T) { compareRandomCalls(t, *seeds, 0) }
 
 func TestRandomCallsThroughEdgesGetEtcdsAnswers(t *testing.T) { compareRandomCalls(t, (*seeds+1)/2, 2) }
+
+func TestAnEdgeJudgesAStreamsRequestBeforeItsToken(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, 0, 1)
+	p.addUsers()
+	for _, s := range p.sides() {
+		s.tokens[root] = "no token"
+	}
+	p.streamRange(&pb.RangeRequest{Key: []byte("a"), MinModRevision: 1})
+}
 
 func compareRandomCalls(t *testing.T, seeds uint64, edges int) {
 	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {

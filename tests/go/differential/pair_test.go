@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -29,6 +30,12 @@ type side struct {
 	nodes []*grpc.ClientConn
 	// tokens holds each user's latest token, valid or not.
 	tokens map[string]string
+	// choice is not the sequence's source, which would then depend on how often a wait has polled.
+	choice *rand.Rand
+}
+
+func (s *side) anyNode() *grpc.ClientConn {
+	return s.nodes[s.choice.IntN(len(s.nodes))]
 }
 
 // pair is both servers, and the random source of one sequence.
@@ -41,6 +48,10 @@ type pair struct {
 	revision  int64
 	compacted int64
 	passwords map[string]string
+	// owners has the user to whom each lease id was last granted.
+	owners map[int64]string
+	// granted has every permission that each role has ever had.
+	granted map[string][]*authpb.Permission
 	// outcomes counts calls by error text, to show what a sequence reached.
 	outcomes map[string]int
 }
@@ -57,18 +68,20 @@ func newPair(t *testing.T, seed uint64, edges int) *pair {
 	return &pair{
 		Rand: rand.New(rand.NewPCG(seed, 0)),
 		t:    t,
-		etcd: newSide(t, cluster.Config{
+		etcd: newSide(t, seed, cluster.Config{
 			Size: 1, Command: cluster.Command(etcdBinary), Flags: []string{cheapPasswords, "--unsafe-no-fsync"},
 		}, 0),
-		ours:      newSide(t, cluster.Config{Size: 3, Flags: []string{cheapPasswords}}, edges),
+		ours:      newSide(t, seed, cluster.Config{Size: 3, Flags: []string{cheapPasswords}}, edges),
 		revision:  1,
 		passwords: map[string]string{},
+		owners:    map[int64]string{},
+		granted:   map[string][]*authpb.Permission{},
 		outcomes:  map[string]int{},
 	}
 }
 
-func newSide(t *testing.T, config cluster.Config, edges int) *side {
-	s := &side{tokens: map[string]string{}}
+func newSide(t *testing.T, seed uint64, config cluster.Config, edges int) *side {
+	s := &side{tokens: map[string]string{}, choice: rand.New(rand.NewPCG(seed, 1))}
 	c := cluster.StartT(t, config)
 	voters := c.Nodes()
 	for range edges {
@@ -104,7 +117,7 @@ func (p *pair) ask(s *side, method string, request, response proto.Message) answ
 	ctx, cancel := p.context(s, patience)
 	defer cancel()
 	response = response.ProtoReflect().New().Interface()
-	return answer{response, pick(p, s.nodes...).Invoke(ctx, "/etcdserverpb."+method, request, response)}
+	return answer{response, s.anyNode().Invoke(ctx, "/etcdserverpb."+method, request, response)}
 }
 
 // call asks both sides, requires them to agree, and reports whether the call succeeded.

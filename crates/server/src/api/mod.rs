@@ -439,6 +439,11 @@ async fn answer_at_length(call: &Call, request: Bytes, outbound: &Outbound) -> R
         Method::RangeStream if call.backend().full_node().is_some() => {
             range_stream::range_stream(call, Message::decode(request)?, outbound).await
         }
+        Method::RangeStream => {
+            // As on a full node, a bad request comes before a bad token.
+            range_stream::validate(&Message::decode(request.clone())?)?;
+            full_node::answer_at_length(call, request, outbound).await
+        }
         Method::HealthWatch => health::watch(call, Message::decode(request)?, outbound).await,
         _ => full_node::answer_at_length(call, request, outbound).await,
     }

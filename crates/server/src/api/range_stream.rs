@@ -78,7 +78,7 @@ pub(super) async fn range_stream(
     }
 }
 
-fn validate(request: &pb::RangeRequest) -> Result<(), Status> {
+pub(super) fn validate(request: &pb::RangeRequest) -> Result<(), Status> {
     validate_range(request)?;
     match (request.sort_order(), request.sort_target()) {
         (SortOrder::None, _) | (SortOrder::Ascend, SortTarget::Key) => {}
