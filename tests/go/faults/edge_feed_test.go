@@ -21,6 +21,7 @@ import (
 type fedEdge struct {
 	*testing.T
 	ctx             context.Context
+	cluster         *cluster.Cluster
 	edge            *cluster.Node
 	direct, through *clientv3.Client
 }
@@ -32,7 +33,7 @@ func startFedEdge(t *testing.T, flags ...string) fedEdge {
 	c := cluster.StartT(t, cluster.Config{Size: 1, Direct: true, Dir: keptDir(t)})
 	direct := cluster.DialT(t, c.Endpoints()...)
 	edge := c.StartEdgeT(t, c.Nodes(), flags...)
-	return fedEdge{t, ctx, edge, direct, cluster.DialT(t, edge.ClientURL)}
+	return fedEdge{t, ctx, c, edge, direct, cluster.DialT(t, edge.ClientURL)}
 }
 
 func (f fedEdge) put(key, value string, options ...clientv3.OpOption) int64 {

@@ -16,6 +16,7 @@ mod damage;
 mod discovery;
 mod drill;
 mod edge;
+mod edge_feed;
 mod failover;
 mod fleet;
 mod formats;
