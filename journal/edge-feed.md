@@ -68,4 +68,6 @@ Now a source keeps 128 MiB of walks, a late edge reads only its own keys' change
 | Wait for Lock and Campaign on the edge | Each is a call on the source, and all of them start again when that dies |
 | Answer RangeStream from the mirror | Its later pages need keys and history that an edge may drop meanwhile |
 | Send a large range without a snapshot | While many edges fetch `/services/` after a power cut, apply often copies the pages that it changes |
+| Let a view of `Attach` wait for its keys | After 1 s it ends, and its client asks again. An edge that is behind gets no keys, and one run of 400,000 had 397 such ends |
+| Bound the single keys of all of a source's edges together | Each edge may cost it [130 MB](bugs/replicas/missing-keys-filled-a-small-edge.md), and more for watches |
 | Send a revision of over 96 MiB in parts | Known issue edge-4 |

@@ -62,6 +62,7 @@ The simulator passed 1,000 seeds, with 3,089 jumps, 15,219 compacted watches and
 
 | Step | Why |
 |---|---|
-| Run 400,000 with `scripts/bench-tenfold.py --edges`, beside 30 replicas | Nothing above shows the source's threads, or an edge's one feed thread, in a mass expiry |
-| Keep a waiter's place in a move by choice | Its old source withdraws it. So an edge that has one never moves by choice, even from the leader |
+| Keep a waiter's place in a move by choice | Its old source withdraws it. So an edge that has one stays, even on the leader, unless its source is 0.5 s behind |
 | Put the edge in the main simulator | Its own world has no consensus, leases or front end |
+
+[edge-feed.md](edge-feed.md#what-is-left) has what is left of the feed, and [tenfold-on-edges.md](tenfold-on-edges.md) the runs of 400,000.

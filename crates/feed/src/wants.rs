@@ -27,6 +27,10 @@ const PASSED_READ_BYTES: u64 = 32 << 10;
 /// What a range counts against [`Tuning::most_ranges`]. A single key counts one for each so many bytes.
 const RANGE_WEIGHT: usize = 8;
 const KEY_WEIGHT_BYTES: usize = MAX_HELD_BOUND_BYTES / RANGE_WEIGHT;
+/// What following a single key takes of an edge's memory, at the most, whether or not the key exists.
+const WANT_BYTES: u64 = 1 << 10;
+/// A source pays about half as much for each, and for many edges.
+const MOST_WEIGHT: u64 = 1 << 18;
 /// A range whose bounds are longer is read from the source, and watched as part of a wider one.
 const MAX_HELD_BOUND_BYTES: usize = 1024;
 
@@ -48,7 +52,7 @@ impl Tuning {
             key_bytes,
             merge_at: 16,
             linger: Duration::from_secs(30),
-            most_ranges: 32_768 * RANGE_WEIGHT,
+            most_ranges: (key_bytes / WANT_BYTES).min(MOST_WEIGHT) as usize,
         }
     }
 }
@@ -543,6 +547,16 @@ mod tests {
             serve(&mut wants, 100)
         });
         assert_eq!(Vec::from_iter(covered)[16..], [prefix("/services/")]);
+    }
+
+    #[test]
+    fn a_small_edge_follows_few_keys_though_none_of_them_exists() {
+        let mut wants = Wants::new(Tuning::within(1 << 20));
+        let followed = (0..5000).filter(|number| {
+            let key = KeyRange::Key(number.to_string().into());
+            wants.read(&key, Worth::Yes, NOW, || ()) == Reading::Soon
+        });
+        assert_eq!(followed.count(), 1024);
     }
 
     #[test]

@@ -45,6 +45,17 @@ func (p *pair) addUser(user string, noPassword bool) {
 	}
 }
 
+func (p *pair) deleteUser(user string) bool {
+	isDeleted := p.call("Auth/UserDelete", &pb.AuthUserDeleteRequest{Name: user}, &pb.AuthUserDeleteResponse{})
+	for lease, owner := range p.owners {
+		// A new user of that name is another user.
+		if isDeleted && owner == user {
+			p.owners[lease] = "the former " + user
+		}
+	}
+	return isDeleted
+}
+
 func (p *pair) grantPermission(role string) {
 	key, end := p.keyRange()
 	permission := &authpb.Permission{PermType: authpb.Permission_Type(pick(p, 0, 1, 2, 2)), Key: key, RangeEnd: end}
@@ -108,7 +119,7 @@ func (p *pair) authCall() {
 		p.addUser(pick(p, user, user, ""), user != root && p.oneIn(5))
 	case 7:
 		// Without most of its users, a sequence would test little but the same few refusals.
-		if p.call("Auth/UserDelete", &pb.AuthUserDeleteRequest{Name: user}, &pb.AuthUserDeleteResponse{}) && !p.oneIn(4) {
+		if p.deleteUser(user) && !p.oneIn(4) {
 			p.addUser(user, false)
 			p.call("Auth/UserGrantRole", &pb.AuthUserGrantRoleRequest{User: user, Role: role}, &pb.AuthUserGrantRoleResponse{})
 		}

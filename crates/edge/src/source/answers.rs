@@ -26,6 +26,8 @@ const PART_BYTES: usize = 64 << 10;
 const LONGEST_ANSWER_BYTES: usize = 96 << 20;
 /// An edge's client has given up on a call that is this old, and may have gone on elsewhere.
 const OLDEST_CALL: Duration = Duration::from_secs(7);
+/// A confirmation counts for no more reads, since consensus adds them up.
+const MOST_READS: u64 = 1 << 16;
 
 const UNKNOWN: Status = Status::constant(
     Code::Unimplemented,
@@ -55,13 +57,13 @@ pub fn queued_bytes(answer: &Answer) -> usize {
 impl Session {
     /// Those of one message share their confirmation, and proposals where they can.
     pub(super) fn take_all(self: &Rc<Self>, questions: Vec<proto::Question>) {
-        let (mut gatherings, mut confirming, mut reads) = (Vec::new(), Vec::new(), 0_usize);
+        let (mut gatherings, mut confirming, mut reads) = (Vec::new(), Vec::new(), 0);
         for question in questions {
             let (id, since) = (question.id, Duration::from_micros(question.since));
             match question.ask {
                 Some(Ask::Confirm(count)) => {
                     confirming.push(id);
-                    reads = reads.saturating_add(count as usize);
+                    reads += count.min(MOST_READS) as usize;
                 }
                 Some(Ask::Propose(proto::Propose { proposal, .. })) => {
                     let bytes = proposal.len();

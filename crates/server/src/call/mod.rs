@@ -322,7 +322,6 @@ impl Call {
         // Apply checks again. This keeps what it would deny out of the log and off the network.
         let caller = match self.authorize(op) {
             Ok(caller) => caller,
-            Err(status) if !self.backend().auth().enabled() => return Err(status),
             // This node may not yet know of a right that has been granted.
             Err(_) => {
                 self.confirm_rules().await?;
