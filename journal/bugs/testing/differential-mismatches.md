@@ -11,7 +11,7 @@
 | etcd compares a new permission only with the role's first that starts at the same key, and otherwise adds it. A range that is granted again as read-only then stays writable. Tidewater replaces it | Yes | The manual lists it, and the random calls leave such grants out |
 | An edge judged a RangeStream's token before its request. A member does the reverse, like etcd | It has no edges | The edge validates first |
 
-The one failure of a default seed was not kept, so it is explained only by the first row.
+The default seed failed again later, by the last row. The first row explains why it seldom did.
 
 Reading the checks also showed a gap of a few instructions, which no test has hit. A node could deny a write by old rules, then learn that authentication was off, and so skip its second look. It now always looks again.
 
