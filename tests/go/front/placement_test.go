@@ -8,6 +8,8 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
@@ -215,19 +218,20 @@ func TestNoNodeStopsWhenAllLosePackets(t *testing.T) {
 	}
 }
 
-// starve takes four fifths of a node's time away, in slices too short to count as pauses.
+// starve takes most of a node's time away, in slices shorter than a heartbeat of 300 ms. That delays
+// its calls far more than a busy machine does the other nodes'.
 func starve(node *cluster.Node) (end func()) {
 	ending, ended := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(ended)
 		for {
 			node.Pause()
-			time.Sleep(120 * time.Millisecond)
+			time.Sleep(200 * time.Millisecond)
 			node.Resume()
 			select {
 			case <-ending:
 				return
-			case <-time.After(30 * time.Millisecond):
+			case <-time.After(20 * time.Millisecond):
 			}
 		}
 	}()
@@ -235,7 +239,7 @@ func starve(node *cluster.Node) (end func()) {
 }
 
 func TestStarvedNodeLeavesNewcomersToTheOthersButServesThoseWithNoOtherNode(t *testing.T) {
-	r := newSerialRig(t, cluster.Config{Size: 3})
+	r := newSerialRig(t, cluster.Config{Size: 3, Flags: []string{"--heartbeat-interval=300", "--election-timeout=3000"}})
 	leader, followers := r.roles()
 	starved := followers[0]
 	memberOf := func(client *clientv3.Client) uint64 {
@@ -243,20 +247,25 @@ func TestStarvedNodeLeavesNewcomersToTheOthersButServesThoseWithNoOtherNode(t *t
 		r.must(err)
 		return reply.Header.MemberId
 	}
-	early, id := r.client(leader, starved), memberOf(r.client(starved))
-	r.await("both nodes to have greeted", func() bool {
-		open, err := starved.Metric("tidewater_connections_starting")
-		return err == nil && open == 0
-	})
-	deference := func() float64 {
-		seconds, err := starved.Metric("tidewater_deference_seconds")
-		r.must(err)
-		return seconds
+	// A starved node can outlast a scrape's patience, which meets no condition.
+	metric := func(name string) float64 {
+		value, err := starved.Metric("tidewater_" + name)
+		if err != nil {
+			return math.NaN()
+		}
+		return value
 	}
+	// It has been greeted by both nodes, and has made no call.
+	early := r.client(leader, starved)
+	early.ActiveConnection().Connect()
+	id := memberOf(r.client(starved))
+	r.await("both clients to have had their turns", func() bool {
+		return metric("connections") >= 3 && metric("connections_waiting")+metric("connections_starting") == 0
+	})
 
 	end := starve(starved)
 	defer end()
-	r.await("the node to defer", func() bool { return deference() > 1 })
+	r.await("the node to defer", func() bool { return metric("deference_seconds") > 1.7 })
 	require.ErrorIs(t, r.knock(starved), syscall.ECONNRESET)
 	require.True(t, r.takesClients(starved))
 	newcomer := r.client(leader, starved)
@@ -265,8 +274,38 @@ func TestStarvedNodeLeavesNewcomersToTheOthersButServesThoseWithNoOtherNode(t *t
 			require.NotEqual(t, id, memberOf(client))
 		}
 	}
+
+	// These know no other node. One only watches, one has several calls open, and one calls only later.
+	late := r.client(starved)
+	late.ActiveConnection().Connect()
+	busy, watcher := r.client(starved), r.client(starved)
+	var loners errgroup.Group
+	for range 4 {
+		loners.Go(func() error { _, err := busy.Get(r.ctx, "key"); return err })
+	}
+	require.True(t, (<-watcher.Watch(r.ctx, "key", clientv3.WithCreatedNotify())).Created)
+	r.must(loners.Wait())
 	require.Equal(t, id, memberOf(r.client(starved)))
+	require.Equal(t, id, memberOf(late))
+	r.await("the node still to defer", func() bool { return metric("deference_seconds") > 0 })
 
 	end()
 	r.await("the node to take clients again", func() bool { return errors.Is(r.knock(starved), io.EOF) })
+}
+
+// A client that dies with no call open is sent nothing, so only TCP's probes can find it.
+func TestKernelProbesAnIdleClient(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	conn, err := net.Dial("tcp4", cluster.Address(r.first.ClientURL))
+	r.must(err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "GET /health HTTP/1.1\r\nHost: node\r\n\r\n")
+	r.must(err)
+	// The node's end of the connection, with timer 2 running.
+	isProbed := regexp.MustCompile(fmt.Sprintf(`:%04X \w+:%04X 01 \S+ 02:`,
+		conn.RemoteAddr().(*net.TCPAddr).Port, conn.LocalAddr().(*net.TCPAddr).Port))
+	r.await("the keep-alive timer", func() bool {
+		sockets, err := os.ReadFile("/proc/net/tcp")
+		return err == nil && isProbed.Match(sockets)
+	})
 }

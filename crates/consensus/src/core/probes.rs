@@ -97,7 +97,7 @@ impl Core {
         let findings = Findings {
             is_served,
             are_links_late: links.are_late,
-            has_well_linked_peer: links.well_linked_peers(self.cx.now).next().is_some(),
+            are_others_well_linked: links.are_others_well_linked(self.cx.now),
         };
         self.monitors.reach.beat(number, &voters, findings);
         let still_pauses = self

@@ -245,6 +245,12 @@ impl LinkMonitor {
             .filter_map(move |(id, link)| (now < link.well_linked_until).then_some(*id))
     }
 
+    /// Whether at least half of the other voters are well linked. If load has filled every link but one,
+    /// that voter could not take the others' clients, and asking them to move would only add to the load.
+    pub fn are_others_well_linked(&self, now: Duration) -> bool {
+        2 * self.well_linked_peers(now).count() >= self.peers.len().max(1)
+    }
+
     /// At how many of `beats` the worst link that a majority needs was overdue, or `also` is set.
     fn beats_without_majority(&self, beats: u32, also: u32) -> u32 {
         let links = self.peers.values();

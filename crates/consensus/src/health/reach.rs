@@ -54,7 +54,7 @@ pub struct Findings {
     /// One of this node's own reads has just been confirmed.
     pub is_served: bool,
     pub are_links_late: bool,
-    pub has_well_linked_peer: bool,
+    pub are_others_well_linked: bool,
 }
 
 impl ReachMonitor {
@@ -79,8 +79,8 @@ impl ReachMonitor {
             });
         }
         let is_silent = self.lacks_majority(|peer| sent - peer.heard_at >= SILENT_BEATS);
-        // Where every voter's links are late, no node is a better place for a client.
-        let is_very_late = findings.has_well_linked_peer
+        // Where most voters' links are late, there is no better place for their clients.
+        let is_very_late = findings.are_others_well_linked
             && self.lacks_majority(|peer| sent - peer.answered >= VERY_LATE_PROBES);
         self.bypassed_beats = match findings.is_served {
             true => 0,
@@ -99,7 +99,7 @@ impl ReachMonitor {
         (self.sent, self.is_peer_served) = (number, false);
     }
 
-    /// Whether a majority is silent, or very late while it answers another voter promptly.
+    /// Whether a majority is silent, or very late while it answers half of the other voters promptly.
     pub fn is_out_of_reach(&self) -> bool {
         self.is_out_of_reach
     }

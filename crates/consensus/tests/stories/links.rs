@@ -322,6 +322,17 @@ fn a_very_late_voter_sheds_starts_at_once_and_then_all_clients_until_it_recovers
     assert_eq!(shedding(&cluster), [], "no node is better than another");
 }
 
+/// A round trip takes 250 ms with one full link in it, and 500 ms with two.
+#[test]
+fn voters_whose_links_are_all_full_but_one_shed_nobody() {
+    let (mut cluster, mut network) = (settled(5), Network::new(Fault::Delay(250 * MS), 0));
+    network.run(&mut cluster, SECOND, |_, from| from != 1);
+    for _ in 0..100 {
+        network.run(&mut cluster, 50 * MS, |_, from| from != 1);
+        assert_eq!(shedding(&cluster), []);
+    }
+}
+
 #[test]
 fn a_distant_voter_sheds_no_start() {
     let (mut cluster, mut network) = (settled(5), Network::new(Fault::Delay(300 * MS), 0));
