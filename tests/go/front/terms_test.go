@@ -23,8 +23,10 @@ func TestHeadersShowNoTermThatHadNoLeader(t *testing.T) {
 		r.must(rebooted.DeleteRestartNote())
 		r.must(rebooted.Start())
 		var after *clientv3.StatusResponse
+		// Once it is cut off, it greets later than a probe would wait.
+		patient := r.client(fenced)
 		r.await("a later term", func() bool {
-			after, err = fenced.Status(r.ctx)
+			after, err = patient.Status(r.ctx, fenced.ClientURL)
 			return err == nil && after.RaftTerm > before.RaftTerm
 		})
 		majority, err := r.client(followers[2:]...).Get(r.ctx, "key")
