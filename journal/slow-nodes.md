@@ -37,7 +37,7 @@ Single runs of [the benchmark](saturation-benchmark.md) on 4 cores of a very bus
 | `weak-three:etcd`; `weak-all:etcd` | Sessions lost | 102 to 135; 26 to 145, earlier | 145 and 128; 142 |
 | `weak-three:module` | Ready p99 | 0.61 to 1.05 s, earlier | 1.26 s |
 
-**The burst is not cured, and each new build lost sessions where the control's one run lost none.** All five had an election, and the benchmark's cores were nearly full. The run that lost 172 lost
+**The burst is not cured.** Each new build lost sessions where the control's one run lost none, but [in later runs the control lost up to 216](bugs/overload/one-idle-link-made-four-voters-shed.md). All five had an election, and the benchmark's cores were nearly full. The run that lost 172 lost
 most in its first 11 s. In the first three builds any node with a long line ended begun clients' connections, which added handshakes to full nodes. Now only a slow one does.
 The fourth also had [a patch](patches/only-sessions-free-slots-early.patch) by which only sessions give their slots back early. It showed no clear gain, and the model failed with it at a doubled `packets_per_loss`.
 

@@ -26,7 +26,7 @@ pub enum Symptom {
     LongStall,
     /// A majority often answers it late, and answers another voter promptly.
     LinksLate,
-    /// A majority is silent, or is very late while it answers another voter promptly.
+    /// A majority is silent, or is very late while it answers half of the other voters promptly.
     OutOfReach,
     /// Its links have been that bad, and have stayed worse than another voter's.
     Outdone,
