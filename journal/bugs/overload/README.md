@@ -13,6 +13,7 @@ Written by `scripts/index-journal.py`.
 | [Paths that grow by 20 ms make an idle cluster start a fleet slowly](longer-path-stalls-a-fleet.md) | Open: the change that was tried lost sessions on a narrow link | current |
 | [A dead node's sessions filled the window of an idle one](moved-sessions-filled-the-window.md) | A session that resumes frees its slot after one tick. At a twentieth of the size, a failover's ready p99 is 0.5 s, from 1.0 | current |
 | [Moving sessions were still passed over in one storm of five](moving-sessions-passed-over.md) | A line of moving sessions that is 1 s late gets eight times the turns, which leaves one such storm in 96 | current |
+| [One idle link made four full voters send their clients away](one-idle-link-made-four-voters-shed.md) | A voter sheds clients for late links only if half of the others are well linked. A burst beside a starved voter still causes an election, and can cost sessions | current |
 | [Clients with one connection stayed in a weak node's line](pollers-stayed-in-a-long-line.md) | A newcomer that checks health while its call waits may be sent on, and `load-x1` starts 70 instances a second, not 37 | current |
 | [A few clients on a slow path kept others from listing](slow-path-starved-lists.md) | While replies are abandoned and the link shows no queue, a reply also stands in a second line if its address has had no slow reply for a minute | current |
 | [One passing queue throttled a shard's steady events](spacing-throttled-steady-events.md) | Only deliveries well beyond the last seconds' usual rate count as a burst that is to be spread | current |
