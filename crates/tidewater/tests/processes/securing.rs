@@ -167,7 +167,7 @@ async fn a_step_that_takes_effect_just_before_its_repeat_counts_as_taken() {
 async fn a_bad_file_changes_nothing_and_root_is_never_locked_out() {
     let cluster = TestCluster::start(1).await;
     let file = cluster.dir().join("roles.toml");
-    let apply = || cluster.tidewater(&["auth", "apply", file.to_str().unwrap()]);
+    let apply = || cluster.tidewater(&["auth", "apply", "--timeout=1m", file.to_str().unwrap()]);
     for (text, reason) in [
         ("", "no user and no role"),
         ("[role.a]", "unknown field"),
