@@ -24,7 +24,7 @@ An entry describes the code at the time that it was written. The [manual](../REA
 | [One design for overload](overload.md) | Three queueing delays decide when events, new clients and writes wait |
 | [Write credit](write-credit.md) | One credit, returned at apply, replaces six limits on writes |
 | [One memory budget](memory.md) | All buffers for clients draw on one budget |
-| [An edge that runs itself](tiers.md) | The leader arranges replicas in tiers |
+| [Edges: a mirror of what clients use](edges.md) | A node without a disk mirrors only what its clients follow |
 | [The client: what it believes, and saying when it does not know](client-beliefs.md) | Grants and views say when they are in doubt or stale |
 | [The simulator](simulator.md) | The simulator drives the shipping state machines by hand, on one thread |
 

@@ -1,6 +1,6 @@
 # 400,000 instances, through a failover
 
-> Area: performance. Status: current. Result: Not achieved: 0.4.0 loses sessions at 400,000, and gets 200,000 through slowly.
+> Area: performance. Status: superseded. Result: 0.4.0 lost sessions at 400,000 behind tiers of replicas. [Edges](tenfold-on-edges.md) have since carried them.
 
 **Not achieved. 0.4.0 [loses sessions at 400,000](#the-question-after-the-fix), and [gets 200,000 through slowly](#the-question-that-this-leaves).** Before 0.4.0, a blip of 400,000 kept every session, but had a ready p99 of 20 s and failed one check. With the leader and a fifth of the replicas killed,
 the fleet **had not got through after 65 s**. The limit is still that every node applies every write on one thread. [separate-machines.md](separate-machines.md) has 0.1.0's runs.

@@ -22,8 +22,8 @@ Written by `scripts/index-journal.py`.
 | [Many small machines on one large one](../saturation-benchmark.md) | One machine shows the burst and the silent voters that only separate machines had shown | current |
 | [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed | current |
 | [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
-| [400,000 instances on edges](../tenfold-on-edges.md) | Not yet run | current |
-| [400,000 instances, through a failover](../tenfold.md) | Not achieved: 0.4.0 loses sessions at 400,000, and gets 200,000 through slowly | current |
+| [400,000 instances on edges](../tenfold-on-edges.md) | 400,000 have got through a failover on 60 edges of 4 cores, with the p99 missed. They lose some sessions, or do not finish starting, where the hosts withhold a quarter of the CPU or more | current |
+| [400,000 instances, through a failover](../tenfold.md) | 0.4.0 lost sessions at 400,000 behind tiers of replicas. Edges have since carried them | superseded |
 | [The restart on separate machines, after riding events and the clients' budget](../the-restart-after-riding-and-the-budget.md) | The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time | superseded |
 | [The restart on separate machines, with one window and Attach](../the-restart-with-one-window-and-attach.md) | Bursts take a half to a quarter of the time on sound machines, and no fault cost a session. A starved voter now sets the tail | current |
 | [A blip with two voters cut off](../two-cut-off.md) | Traces a blip of 40,000 on the three voters that are left | current |
