@@ -32,6 +32,7 @@ and the leader and a fifth of the edges were killed 6 s into the blip. `Attach` 
 | F | `dc45203c` | 60; 4 | `Attach` | 32; 24% | 0.57; 7.6 s | 27 s | 0 | 19% of the background puts failed |
 | F | | | Stock | 28; 26% | 2.6; 26 s | 30 s | 61 | One instance never started. 1% of the background puts failed |
 | F | `7a3c1338` again | | Stock | About 33; 24% | | | 35 | 398,722 ready after 70 s |
+| G | `dc45203c` | 60; 4 | Stock | 12; 6% | 0.64; 5.4 s | 3.8 s | 0 | 3% of the background puts failed |
 
 In both runs on D, one generators' machine lost over half of its CPU and repeated 30 times as many packets as any other. The three lost sessions that each report names were on it.
 On F the build that had passed on C did no better than the later one, so the hosts made the difference.
@@ -98,7 +99,7 @@ About half of an edge's busy time is the network's tunnel.
 
 ## What stands in the way
 
-1. **The slowest edges set the p99.** Outside the expiry it is 1.5 to 3 s, at a median of 0.4 s. Two or three edges of 60 lose about 40% of their CPU, and 1% of the fleet is less than one edge. [Slow nodes now defer](slow-nodes.md), which has not been run on sound machines.
+1. **The slowest edges set the p99.** Outside the expiry it is 1.5 to 3 s, at a median of 0.4 s. Two or three edges of 60 lose about 40% of their CPU, and 1% of the fleet is less than one edge. [Slow nodes now defer](slow-nodes.md), but on G the p99 of those seconds was no better.
 2. **The expiry fills the voters for about 4 s.** Starts that fall due then wait for admission, and the p99 of those seconds is 4 to 6 s. On the slowest voter, apply and history are each at 0.8 of a core.
 3. **`Attach` costs the voters more than the stock start.** A join is applied on one thread, and each client's three keys are followed singly at its edge's source. Followers then lag, and [their own clients' writes queue](../docs/known-issues.md#load). That is the check that every run with `Attach` has failed.
 4. **Clients' machines that are starved lose their sessions,** and the store does not see it.
