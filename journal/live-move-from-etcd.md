@@ -99,6 +99,7 @@ stores, the balancer and the clients shared three cores of a heavily overloaded 
 In the larger run the snapshot took 28 s, and the import and start 14 s. **Before the fence, one gap was 2.5 s,** during the
 checks. Whether they or the machine caused it is not known. Two runs with three members at that size ended before their cut-over,
 with the first comparison in one and perhaps lost sessions in the other. That size needs more cores.
+On 32 quiet cores, once, 2,000,000 keys with three members on each side took 0.98 s from the fence to the opening. The longest gap was 1.0 s, or 0.84 s before the fence, and no session was lost.
 
 `tests/kubernetes/run move 50 1000 2` moved Kubernetes 1.34 while it started pods, with its API servers running. No store took writes for
 0.32 s. Two writes to the API failed, and the slowest took 2.4 s. No acknowledged write, pod or event of a watch was lost.

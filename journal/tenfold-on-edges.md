@@ -33,6 +33,7 @@ and the leader and a fifth of the edges were killed 6 s into the blip. `Attach` 
 | F | | | Stock | 28; 26% | 2.6; 26 s | 30 s | 61 | One instance never started. 1% of the background puts failed |
 | F | `7a3c1338` again | | Stock | About 33; 24% | | | 35 | 398,722 ready after 70 s |
 | G | `dc45203c` | 60; 4 | Stock | 12; 6% | 0.64; 5.4 s | 3.8 s | 0 | 3% of the background puts failed |
+| G | | | `Attach` | 4; 2%, but 48% from one voter | 1.2; 7.3 s | 6.4 s | 0 | 25% of the background puts failed |
 
 In both runs on D, one generators' machine lost over half of its CPU and repeated 30 times as many packets as any other. The three lost sessions that each report names were on it.
 On F the build that had passed on C did no better than the later one, so the hosts made the difference.
