@@ -220,7 +220,7 @@ Files are read with `pread` and never mapped, so the rest is the kernel's page c
 
 With under 32 MiB free, or too little for its next checkpoint, a node refuses puts and grants with `database space exceeded`. Deletes, renewals and
 compactions go on, and so does a transaction that deletes at least twice what it puts. Delete what you can, and compact: puts resume by themselves, once a spent ballast fits again.
-While the voters with room are a majority, [sessions' leases and keys](../docs/configuration.md#history-and-limits) go on too, as at the quota, except at a node whose log waits. A replica that is full may refuse them too. If the store has filled that voter, they stop while its log and next checkpoint still have 16 MiB to spare.
+While the voters with room are a majority, [sessions' leases and keys](../docs/capacity.md#memory) go on too, as at the quota, except at a node whose log waits. A replica that is full may refuse them too. If the store has filled that voter, they stop while its log and next checkpoint still have 16 MiB to spare.
 A request with `ignore_value` needs the values that it keeps to fit once for each member, so split a large one that is refused.
 A user's disk quota counts as another program's use of the disk, from a write that fails until 2 s later, or up to a minute if that keeps happening.
 A file system that reports no size counts as having room until a write fails. For a minute after that, its size is what the node's files then took. No room has been kept for a checkpoint by then, so set `--history-budget-bytes` to what it can hold.
