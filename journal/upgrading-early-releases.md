@@ -163,3 +163,15 @@ A release before 0.4.0 leaves the note in place, erases the log's run number, an
 - A peer that gets a survey without a run records that member's last run as ended.
 - A node whose log has no run number does not take a higher number as a sign of a rollback, until it has caught up.
 - Until the cluster reaches format 4, a restart note counts only as much as an operator's vouching: the node needs just a majority, but keeps a floor.
+
+## Early releases and their formats
+
+| Version | Commit | Format | `tidewater status` shows | A rolling upgrade to 0.6.0 goes through |
+|---|---|---|---|---|
+| 0.1.0 | `76b6cf1` | 1 | `-` | 0.3.0 and 0.5.0 |
+| 0.2.0 | `76c9deb` | 2 | `0.2.0-dev (format 2)` | 0.3.0 and 0.5.0 |
+| 0.3.0 | `d0e4c37` | 3 | `0.2.0-dev (format 3)` | 0.5.0 |
+| An early 0.4.0 | `b4e3e54a` | 4 | `0.4.0 (format 4)` | 0.5.0 |
+| 0.4.0 | `bc9ab468` | 5 | `0.4.0 (format 5)` | 0.5.0 |
+
+After an upgrade from 0.1.0 with every node stopped, clients log in again. A member that has lost its disk must be replaced first.
