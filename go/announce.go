@@ -97,42 +97,55 @@ func (r *registrar) joinAtOnce() (*reading, error) {
 			return nil, err
 		}
 	}
-	// The lease's id is not known yet, so the candidacies are named after the join.
-	id := 1 + rand.Int64N(math.MaxInt64)
-	e := r.newEntry(attach.NewLease, attach.NewLease, func(name string) string { return fmt.Sprintf("%s/%x-0", name, id) })
-	txn, err := encodeTxn(e.ops)
-	if err != nil || len(e.ops) > maxBatch || len(txn) > mostJoinBytes || len(r.views.views) > maxBatch {
-		return nil, attach.ErrDeclined
-	}
-	join := attach.Join{TTL: secondsOf(r.ttl), Txn: txn, ID: id}
-	link, joined, err := r.repeatJoin(&join, e.claims)
+	join := attach.Join{TTL: secondsOf(r.ttl), ID: 1 + rand.Int64N(math.MaxInt64)}
+	e, link, joined, err := r.repeatJoin(&join)
 	if err == nil {
 		return r.joined(e, link, joined)
 	}
 	if join.Attempt > 0 {
-		r.strays, r.ghosts, r.lastGhost = append(r.strays, e.claims...), r.ghosts+int(join.Attempt), clock.Now()
+		r.strays, r.ghosts, r.lastGhost = append(r.strays, join.Witnesses...), r.ghosts+int(join.Attempt), clock.Now()
 	}
 	return nil, err
 }
 
 // repeatJoin sends the join until it is answered. That answer settles every earlier attempt.
-func (r *registrar) repeatJoin(join *attach.Join, claims []string) (*conn.Link, *attach.Request, error) {
+func (r *registrar) repeatJoin(join *attach.Join) (*entry, *conn.Link, *attach.Request, error) {
 	for retry := (conn.Retry{Patient: true}); ; {
 		link, err := r.client.router.Link(r.ctx)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
+		}
+		// The instance may have resigned while it waited.
+		e := r.entryOf(join)
+		join.Txn, err = encodeTxn(e.ops)
+		if err != nil || len(e.ops) > maxBatch || len(join.Txn) > mostJoinBytes || len(r.views.views) > maxBatch {
+			return nil, nil, nil, attach.ErrDeclined
 		}
 		joined, err := r.sendJoin(r.client.streams.On(link, retry), *join)
 		if err != nil || joined.Err == nil {
-			return link, joined, err
+			return e, link, joined, err
 		}
 		if joined.MayBeApplied {
-			join.Attempt, join.Witnesses = join.Attempt+1, claims
+			join.Attempt, join.Witnesses = join.Attempt+1, slices.Concat(join.Witnesses, without(e.claims, join.Witnesses))
 		}
 		if err := retry.Wait(r.ctx, link, joined.Err); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 	}
+}
+
+// entryOf also deletes the candidacies that earlier attempts may have made, and that have since resigned.
+func (r *registrar) entryOf(join *attach.Join) *entry {
+	// The lease's id is not known yet, so the candidacies are named after the join.
+	e := r.newEntry(attach.NewLease, attach.NewLease, func(name string) string { return fmt.Sprintf("%s/%x-0", name, join.ID) })
+	for _, resigned := range without(join.Witnesses, e.claims) {
+		e.ops = append(e.ops, clientv3.OpDelete(resigned))
+	}
+	return e
+}
+
+func without(keys, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return slices.Contains(others, key) })
 }
 
 // sendJoin waits for the outcome. If the instance gives up first, a lease that comes after all is revoked.

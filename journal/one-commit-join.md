@@ -38,6 +38,11 @@ The two-commit form is deleted. A repeat on it would have found its candidacy un
 
 A restore waits out the longest TTL under which a lock was ever taken. That was noted only for a transaction with a comparison at its top, and a join's candidacies are nested. Any depth now counts.
 
+The Go module built its transaction once, before it had a connection. An instance that started from its file and resigned during the outage therefore stood when the store returned, and withdrew a moment after `Register` had returned.
+`TestAnInstanceDoesNotStandAfterLeadHasReturned` failed in 19 of 30 runs. Each attempt now builds its own, and the test passes 200 of 200.
+Leaving the candidacy out of a repeat is not enough, since an earlier attempt may have made it. So the repeat deletes it, and still names it as a witness. The node compares only ids and attempts, so transactions may differ.
+Having `Register` wait for the withdrawal was rejected: observers would still have seen a leader that did no work. The Rust client cannot resign before it has joined, except by leaving, which ends the join.
+
 ## Left
 
 - A join with no election has no witness. Its repeat takes the keys, and the first lease expires empty.

@@ -163,6 +163,9 @@ func TestRuleOfOneStream(t *testing.T) {
 		}
 		s.do(clientv3.OpPut("v/x", "1"))
 		s.untilKeys(3)
-		require.NotZero(s.t, s.front.count("watch"))
+		// The keys come with a read, and the watch is made after that.
+		s.until("it watches", func() bool { return s.front.count("watch") > 0 })
+		s.do(clientv3.OpPut("v/y", "1"))
+		s.untilKeys(4)
 	})
 }

@@ -138,6 +138,40 @@ func TestAJoinThatArrivesLateDoesNotStand(t *testing.T) {
 	}
 }
 
+func TestAJoinThatIsRepeatedAfterLeadHasReturnedDoesNotStand(t *testing.T) {
+	for _, isLate := range []bool{true, false} {
+		t.Run(fmt.Sprint("the first attempt arrives late: ", isLate), func(t *testing.T) {
+			s, p := startAttached(t)
+			plan := member("a", longTTL)
+			plan.Follow, plan.Standby, plan.Elections["/other"] = nil, true, "a"
+			instance := s.join(s.client(through(p)), plan)
+			first := make(chan func() *emptypb.Empty, 1)
+			p.meddleWithAttach(func(_ grpc.ServerStream, forward func() *emptypb.Empty) error {
+				if !isLate {
+					forward()
+				}
+				ended, cancel := context.WithCancel(s.ctx)
+				cancel()
+				_ = instance.Candidacy("/leader").Lead(ended, nil)
+				first <- forward
+				return errLost
+			})
+			require.NoError(t, instance.Register(s.ctx))
+
+			require.Nil(t, receive(s, first)(), "it is barred")
+			kept := s.list("/")
+			require.Len(t, kept.Kvs, 2)
+			require.Zero(t, s.list("/leader/").Count)
+			require.Equal(t, kept.Header.Revision, s.list("/peers/a").Kvs[0].ModRevision, "nothing was withdrawn after the join")
+			require.Len(t, must(pb.NewLeaseClient(s.admin.Conn()).LeaseLeases(s.ctx, &pb.LeaseLeasesRequest{})).Leases, 1)
+			for _, name := range []string{"/other", "/leader"} {
+				grants, _ := s.lead(instance.Candidacy(name))
+				require.Equal(t, receive(s, grants).Token(), s.list(name + "/").Kvs[0].CreateRevision)
+			}
+		})
+	}
+}
+
 func TestAJoinThatIsAnsweredAfterItsCallerHasGoneIsRevoked(t *testing.T) {
 	s, p := startAttached(t)
 	ctx, giveUp := context.WithCancel(s.ctx)
