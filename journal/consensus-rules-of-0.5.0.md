@@ -152,7 +152,7 @@ An operator may send a change of members to any node. The leader checks the chan
 
 - an id or peer URL that is in use;
 - the promotion of a learner that is over 1,000 entries and over a second behind;
-- any change after which fewer than a majority of the voters would be up and recovered, apart from adding a second voter. A voter counts as up only if it is not [stuck](../docs/internals/consensus.md#a-leader-whose-work-stands-still), and syncs an entry that was logged after the request. Writes wait during this check: three heartbeats for a silent voter, and an election timeout or four syncs for one that answers;
+- any change after which fewer than a majority of the voters would be up and recovered, apart from adding a second voter. A voter counts as up only if it is not [stuck](../docs/internals/consensus.md#replacing-a-leader), and syncs an entry that was logged after the request. Writes wait during this check: three heartbeats for a silent voter, and an election timeout or four syncs for one that answers;
 - the removal of the leader, unless another voter hears a majority without it.
 
 The leader of two voters syncs the promotion of a third before it sends it. So the other voter knows that it is committed once it has synced it, and goes on with the third if the leader is lost.

@@ -43,7 +43,7 @@ Until they are admitted, only their renewals, logins and health checks are answe
 place in line, which a repeated call keeps. If that line is over 1 s long on a full link or a lagging node, a new client that
 checks health as it waits is refused and disconnected, with a time to come back of up to 20 s. A replica also [passes clients on](../docs/overload.md#a-sick-node) to shorter lines.
 
-A voter whose [links are much worse than another's](../docs/internals/consensus.md#a-leader-with-a-bad-link) greets after 1.8 s. It also ends each
+A voter whose [links are much worse than another's](../docs/internals/consensus.md#replacing-a-leader) greets after 1.8 s. It also ends each
 stream of renewals with Unavailable just after an answer, so that the session has a whole TTL in which to move. If the session comes back on a new connection within 10 s, that is admitted at once. While over 250 ms
 stands on its link, it refuses a call that has waited 1 s in line, which keeps the connection's place, and a new client that checks health
 as it waits is sent away at once, for 1 s. A [slow replica](../docs/overload.md#a-sick-node) does the same.

@@ -622,3 +622,11 @@ The load is open loop: an instance's time counts from when it was due. Writes pa
 - The loss of unsynced writes. A power cut kills the voters, deletes their restart notes and evicts their files from the page cache.
 
 The threads `player-relay` and `player-expiry` run inside each voter, on its cores.
+
+## The stages of a seed in 0.6.0
+
+1. Faults for 12 s under load: of messages, partitions, processes, power, disks, folders, clones, clocks and the operator.
+2. A majority is healed, and must commit.
+3. Everything is healed. Every lease must expire, and every node and watch catch up.
+4. With overloaded nodes, an abandoned lease must expire within its bound. Then all voters fail, and just enough return.
+5. Sometimes all nodes but one are rolled back. That one must stop, and keep its writes.

@@ -1,0 +1,170 @@
+# The finer rules of consensus and a node in 0.6.0
+
+> Area: consensus. Status: current. Result: The thresholds and rare cases that only a maintainer needs, which the manual leaves out.
+
+[Guarantees](../docs/guarantees.md), [Consensus](../docs/internals/consensus.md) and [Inside a node](../docs/internals/node.md) have the promises, the design and its arguments.
+The entries for [consensus](consensus-rules-of-0.5.0.md) and [a node](node-and-storage-rules-of-0.5.0.md) in 0.5.0 have more. This one uses the code's words: *slack* is the manual's margin.
+
+## Renewals and strain
+
+The slack is normally 150 ms. A node whose renewals commit slowly asks for twice the time that they take, up to 5 s. That leaves out a pause of the node or a time without a leader, unless another came in the 10 s before. Once renewals take 300 ms, a lease that keeps being renewed less than 750 ms apart gets four times that time, and a [repeated renewal](../docs/overload.md#repeated-renewals) may be answered without being logged, with the same promises and at least 150 ms of slack. A slow reader does not lengthen the slack, and a reply's age includes any suspend.
+
+A node is *under strain* in any of these cases:
+
+- Its link has had a queue of 20 ms, and lost 3% of its packets, for half a second.
+- A sixth of the connections that renew on a shard lose a sixth of their packets, and three or more between renewals. One client machine is not enough, unless no other renews there.
+- Its renewals have taken 750 ms for 2 s.
+
+If a holder that had [lapsed](../docs/internals/consensus.md#grace) gets through to such a node, others may still be trying. No lease then ends before it has had those three TTLs. That *reprieve* lasts until 4 to 6 s after a calm node has next renewed a lease, and at most a minute.
+
+## Late writes
+
+Nodes also keep an abandoned write from undoing a later one. The leader takes no write after its node's 7 s are over, wherever it was delayed. A node that has been paused for 3 s refuses the writes that it had not yet proposed, those that it reads in the next 0.2 s (a few seconds if thousands of connections wait), those that waited in its listen queue, and those that are pipelined behind any of these. Both rules need clocks that run, so they are no part of the promise. Nor can they see a delay between the client and its node. If a write must never land late, make it conditional on the key's revision.
+
+## Writes, reads and grants
+
+Before a node tells a candidate that it holds a lock, the node checks that its state is up to date. It asks a majority, as for a read. It skips that if it has just applied a write that it proposed at most 50 ms earlier, or 150 ms or more if the write was the candidate's own.
+
+The candidate's lease must also have more time left than has passed since the node proposed its latest applied write. If it has not, the node commits an empty renewal and checks again. The lease can still be revoked while the grant is on its way.
+
+A node grants a lock or a lease, or acknowledges a renewal, only once the client's HTTP/2 flow-control windows have room for the reply. Until then, the connection's other streams may not use the last 1 KiB of its window.
+
+A waiter's call commits a *claim* on its key before it grants the name. The node that releases a lock *hails* the next waiter's node, whose call sends that claim at once. It takes effect only if the key is then first. The leader holds the release, and joins of long lines, for up to two commits' time, so a hand-over is usually one entry.
+
+## Rounds
+
+| While | Then |
+|---|---|
+| A commit takes 2 ms or more, 24 batches are in flight, and the cluster is in format 7 | The leader names a *beat*: a third of that time, within 1.5 to 10 ms, and at least 3 ms if a round trip is that long. Entries, forwards and rounds of reads are about a beat apart. Commits are announced with the next entry, and entries confirm the leader's own reads |
+| Small entries are under 4 ms apart | Only nodes whose writes or reads wait are told of a commit at once. The rest hear within 4 ms. Everyone is told of a deletion, a revocation or a change of rules, and of up to 256 entries after a wait in which no entry came |
+| Commits take under 1.5 ms, and several clients write | Only a majority syncs each entry. The other followers are *spares*. They get an entry with the news of its commit, and sync and acknowledge only after 20 ms or 256 KiB, or when a commit is late |
+
+## Replacing a leader
+
+A leader gives way only if a suitable successor answers. A *transfer* delays writes for at most 1 s, until the successor has the whole log. A leader that *steps down* tells the successor to stand at once, and does not stand itself for 3 s.
+
+| The leader is suspected when | Another leads after |
+|---|---|
+| Its connections have closed, and its peer port refuses a new one | 20 to 100 ms |
+| It has been silent for 325 ms more than its usual gap, which is 100 ms if it is idle | 0.33 to 0.43 s |
+| Its answers were overdue for 0.9 s out of 3.2, not counting its longest silence, while a majority answers this follower promptly | Under 3 s |
+
+A leader gives way if the answers that a majority needs are 200 ms overdue for 0.9 s out of 3.2, while another voter gets prompt ones. That happens at most once in 30 s. Round trips of up to 300 ms are no fault. Its own traffic can also make answers late, and a new leader would not help then. So it grows more patient as it nears the most that it has sent without being late, taken as at least 100 Mbit/s.
+
+| The leader | Gives way after |
+|---|---|
+| Its log does not sync | 1 s, if the others commit eight times as fast |
+| It applies nothing | 2 s, if another voter has applied more |
+| Its links lose only large packets, or its uplink is slow | 2 s, if every majority needs a follower that its entries do not reach in time |
+| Nothing commits, though a majority could go on | 3 s, or four of its syncs up to 20 s. The wait doubles if no commit follows |
+
+A follower or replica whose own writes are lost in that way is told after 2 s, and serves nobody until a large message gets through.
+
+## The lease clock
+
+| Case | The clock | From the budget |
+|---|---|---|
+| A leader has just been elected, and had served since it started | Stops for 1 s of [grace](../docs/internals/consensus.md#grace), and for as long as the election came before the timeout | Yes |
+| A node with clients has been silent for 0.3 s | Stops for 1 s of grace, or 3 s if several have | Yes |
+| A node without clients has been silent for 0.3 s | Stops for 1 s of grace | Yes, leaving 2 s |
+| A node's front end, writes or reads are behind by a quarter of the shortest TTL that any lease has, or by 2 s. 0.5 s is enough for 3 s after a node has fallen silent, and in the last 2 to 3 s of any lease whose holder has not been renewing within half of its TTL | Stops while they are, or until it counts as a [slow replica](../docs/overload.md#a-sick-node) | Yes |
+| A node cannot end leases as fast as they run out | Slows to its pace, unless it is among the slowest tenth | Yes, leaving 2 s |
+| Most nodes cannot end leases that fast | Slows to the pace of the slowest serving node outside the slowest tenth, but to no less than a third of the pace that most need | No |
+| The leader has logged the expiry of 32,768 leases and keys that it has not applied yet. Above 200,000 leases that number grows in proportion, up to four times | Stops, unless the leader is 3 s behind | No |
+| Most nodes are 2 s behind | Runs at a quarter of its speed, or of their pace. A node that has stopped serving counts so while it still applies entries, and a client has been connected to it in the last 4 s | No |
+| Most nodes' front ends are N seconds behind, as when logins wait that long | Runs at 1/N of its speed, from a quarter down to 1/64 | No |
+| Most nodes have just fallen silent, or stopped serving less than 20 s ago | Stops | No |
+| There is no leader, no voter serves, or nothing has committed for 0.5 s and one sync | Stops | No |
+
+A node *has clients* while one is connected, and for a TTL, at most a minute, after it has granted or renewed a lease. Its *pace* is the clock speed that would keep apply 90% busy.
+
+## The survey
+
+| Answers | Usual wait |
+|---|---|
+| All four, and any learner that may have been promoted | One round trip |
+| Three, one of them the leader of the highest term | One round trip |
+| Three that it has *fenced*, by moving them to a later term. A voter refuses that while it hears a leader | 0.3 s |
+| Two, if its log has all that its [restart note](../docs/internals/consensus.md#runs-and-the-restart-note) records. It then needs no floor | One round trip with a leader, and 0.3 s without |
+| Two that it has fenced, if the operator has vouched for its disk. It logs a warning | 0.3 s, or 3 s with `--trust-disk` |
+
+## Files
+
+| Path | Contents |
+|---|---|
+| `identity`, `whereabouts`, `peer-url-aliases` | The member and cluster, the last membership, and the URLs at which the node last served |
+| `log/*.log` | Entries, the term, the vote and members' runs, in segments of 16 MiB. `--wal-dir` moves this folder |
+| `log/stamp`, `log/birthmark`, `log/synced` | The log's incarnation; an inode that tells a copy; how far it is synced |
+| `log-reach*`, `log-in-use`, `log-moves` | The data folder's record of the log, which tells one that was rolled back, copied or left behind |
+| `checkpoints/*.checkpoint`, `*.run` | The index of every live key, at 13 to 55 bytes each; and the values |
+| `history/*.history`, `dates` | Every change, indexed by key; and history's clock |
+| `takeover`, `takeover-spare`, `superseded-ID/` | The node's part in a takeover, and its earlier files. If both records are damaged after it finished, delete them |
+| `audit/`, `replicas`, `archives`, `withdrawals` | The audit stream; replicas lately seen; how far each backup has read; lock keys left to withdraw |
+| `ballast` | Room for the checkpoint that frees a full disk |
+
+A folder of format 1 has whole records in its checkpoint, and perhaps a delta in `deltas/`. Both are
+loaded before the node serves, and its next checkpoint replaces them. A crash leaves one format or the
+other, whole. From then on a build of format 1 refuses the folder. Snapshots and backups have whole
+records in both formats, so the builds exchange them.
+
+The layouts of a log segment, a checkpoint and a history segment:
+
+```text
+segment = preamble | salt | frame | frame | ... | blank | zeroes or leftovers
+frame   = header: length, frame number | term, vote, first and last index | entries | padding
+```
+
+```text
+index = preamble | head | leases | keys | keys | ... | footer: log position, membership, runs, chunk lengths
+run   = preamble | block of 64 KiB | block | ... | footer: each block's length and first key
+```
+
+```text
+preamble | earlier values | changes | index by key | revision marks | footer
+```
+
+## A node's code and threads
+
+| In `machine/` | Job | What other jobs use |
+|---|---|---|
+| `boot/` | The order of a start (`startup.rs`): enrolment, log repair, recovery and launch. Also salvage | `LogFacts` |
+| `commit/` | Write admission, the driver of consensus, waiting callers, writing and trimming the log | `LogHolds`, `PendingWithdrawals` |
+| `apply/` | Applies entries, answers callers, compares state hashes | `AppliedState` |
+| `checkpoint/` | Schedules, writes, merges, fetches, loads and scrubs checkpoints | `NewestCheckpoint`, `CheckpointStore` |
+| `history/` | Fetches missing history, and decides on compaction | `HistoryTransfers`, `RetentionPoll` |
+| `space/` | Free space, the ballast, other voters' full disks and quotas | `DiskSpace` |
+| `membership/` | The known members, and the checks before a removal, a promotion or a new peer URL | `ClusterView` |
+| `takeover/` | Both sides of a [takeover](../docs/sites.md#take-over). A start finishes one before anything else | |
+| `protocol/` | The calls between peers, which `session.rs` answers | |
+| `disk/` | The folders, and the small files that say whom they belong to | |
+
+`Store` has the handles in the last column. Each has its own locks, so reads of two are not atomic. Jobs import the store, and handles,
+`protocol/` and `disk/` do not.
+
+| Thread | Does | Niceness |
+|---|---|---|
+| `consensus`, three | Take turns at Raft, the log's sync and applying small entries. One is always free for heartbeats | 0 |
+| `apply`, `apply-helper` | Larger entries and any backlog | 0 |
+| `peers`, `log-reader`, `fetch`, `audit-stream`, `logging` | Dials and pings; old entries; values that a call awaits; output | 0 |
+| `history`, `log-keeper`, `loader`, `notary` | Seals history; prepares segments; loads values; records how far the log reaches | 2 |
+| `shard-N` | Client connections and their calls | 5 |
+| `checkpoint`, `backfill`, `canvass`, `audit`, `reader-N`, `bcrypt-N` and others | Background work. `audit` compares state hashes | 12 |
+
+## A start
+
+| Is | Then it first |
+|---|---|
+| The only voter, or one of two | Listens, and asks the members that it knows and those in its flags. Its disk may be from before the cluster grew, and it adopts a newer member list |
+| Not at its member's peer URLs | Asks there, and waits while its own incarnation answers. Unless `member update` has moved it, or `--member-moved` vouches for that, it also needs answers from a majority without it |
+| On a copy | Becomes a new incarnation if its original answers, or if the original voters are a majority. Otherwise it keeps its incarnation once every voter answers, and the survey does not count its log. One from before a change of voters does so only if most members are copies |
+| At peer URLs that its folder gives to another member | Stops, unless it has the folder's name and a peer says that the URLs have changed hands |
+| A replica | Asks its sources. It stops, then or later, if none is of its cluster and most are of another that has a leader |
+
+| Until a value is in | What happens |
+|---|---|
+| Puts, deletes, expiry, the quota, counts, keys-only reads, and comparisons of revisions or leases | The stub is enough |
+| A read, `prev_kv`, or an election's value | The call waits for the blocks that it needs, and takes no lock. Calls take turns, a block at a time |
+| A comparison of values, or `ignore_value` | The node that takes the call loads them before it proposes. Each other node does so before it applies, and its later entries wait |
+| A watch with `prev_kv` | It catches up as it would from disk |
+| Sealing history, and so checkpoints | The segment *borrows* the value: it stores the stub, and no run is removed |
+| A backup, a merge, or a snapshot for a peer | They wait until every value is in |
