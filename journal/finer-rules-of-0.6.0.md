@@ -1,9 +1,9 @@
-# The finer rules of consensus and a node in 0.6.0
+# The finer rules of 0.6.0
 
 > Area: consensus. Status: current. Result: The thresholds and rare cases that only a maintainer needs, which the manual leaves out.
 
-[Guarantees](../docs/guarantees.md), [Consensus](../docs/internals/consensus.md) and [Inside a node](../docs/internals/node.md) have the promises, the design and its arguments.
-The entries for [consensus](consensus-rules-of-0.5.0.md) and [a node](node-and-storage-rules-of-0.5.0.md) in 0.5.0 have more. This one uses the code's words: *slack* is the manual's margin.
+[Guarantees](../docs/guarantees.md), [Client libraries](../docs/clients.md), [Capacity](../docs/capacity.md), [Consensus](../docs/internals/consensus.md) and [Inside a node](../docs/internals/node.md) have the promises, the design and its arguments.
+The entries for [consensus](consensus-rules-of-0.5.0.md) and [a node](node-and-storage-rules-of-0.5.0.md) in 0.5.0 have more. This one uses the code's words: *slack* is the manual's margin, *patience* its backoff, and a *knock* its TCP probe.
 
 ## Renewals and strain
 
@@ -168,3 +168,38 @@ preamble | earlier values | changes | index by key | revision marks | footer
 | A watch with `prev_kv` | It catches up as it would from disk |
 | Sealing history, and so checkpoints | The segment *borrows* the value: it stores the stub, and no run is removed |
 | A backup, a merge, or a snapshot for a peer | They wait until every value is in |
+
+## When a client moves
+
+1. **One budget.** Every wait is made of the client's *patience,* which starts at 0.1 s. Each probe, knock, failed dial and move doubles it, up to 3.2 s. Only success restores it: an answer takes a tenth off, at most once a second. Twice the round trip is added.
+2. **Ask once whether the node is alive,** when it has owed an answer or a greeting for that long. The probe is `Health/List`, and any byte answers it. Before the greeting it is a *knock:* open a TCP connection and close the sending half. A running server closes its half at once, however busy, and a frozen one does not. A reset says to dial another now.
+3. **Wait for a live node in silence.** Probe again only after ten times the patience. A client in line keeps its place, and looks at one other node after 2 s and whenever its wait has doubled. If it was greeted late and is still not served, it looks from 8 s on.
+4. **Otherwise dial one other,** after as long again. At most two dials exist. Closed ports cost no patience, and are tried every 0.16 s.
+5. **Make before break.** Leave only when another node has greeted. Then renew at once, resume each watch, and read the session's keys again.
+6. **A late session does not wait as a newcomer does.** From half of its TTL unrenewed, it waits at most an eighth of the TTL at a silent node. It also gets a loan: the patience falls to 1/32 of the TTL, and it may make eight *hasty* dials that far apart, whatever a knock says. Until ten answers, and two for each such dial, have repaid that, the patience falls only to a quarter, and a search has one hasty dial. One dial always keeps its place in a line, or waits 6.4 s for a sign of life.
+7. **A stalled client blames no node.** If its own timer is late, it first waits as long again.
+
+So a silent node is left after 0.2 s, and two after 0.6 s. With no budget left, a session of 8 s has passed both 4.5 s after its last renewal, or 6.3 s if its loan is spent too.
+
+Under TLS, a client that has been served lists `tidewater-session` among its ALPN protocols, and passes a node's line. A new Go client lists `tidewater-new`, and costs no handshake while it waits. Java lists neither.
+
+A live node may give *advice* to move. A client takes it while its patience is at most 0.4 s, or below the ceiling if it has yet to be served. Otherwise it does so once in ten times the patience, or in place of a loan's hasty dial. A late session leaves a node without a leader within a quarter of its TTL.
+
+Each address of a name counts as a node. Clients also learn the members and a few edges or replicas, and fall back on them when the given endpoints fail. Java and Python first knock, so they wait for none that is out of reach. Behind an [HTTP proxy](../docs/deploying.md#proxies), known by a `server` or `via` header, clients repeat a late read or renewal on a new stream, and Rust and Go a watch too. Java also knows one by answers from two members on one connection. Python speaks HTTP/1.1, so it can only knock: it moves when a call has had no answer for 5 s, or ten times the patience if that is longer. A TCP proxy answers knocks for a silent node, so its loan also pays for five extra renewals.
+
+## Edges
+
+- **It takes the source that costs least:** one in its own `--site`, a follower, and one with few edges. A lag of 150 ms beyond the others' counts as much as a follower's whole share of edges, so the leader feeds some only while followers are behind. About a tenth of a follower's edges leave it in a second, and then stay put for 5 to 20 s, unless their source is far behind the other followers. An edge moves once its writes are answered. One with waiting Lock or Campaign calls stays, unless its source is 0.5 s behind.
+
+| A call | Costs a trip to the source |
+|---|---|
+| A write, a renewal or a linearizable read | Once, shared with others. A busy link gathers them for 0.25 ms for each of the source's edges, up to 4 ms |
+| The first read or watch of a range | Once more. After 16 ranges in one directory, such as `/services/`, the edge takes all of it, if that fits, however little of it is watched. Single keys come alone. It drops each 30 s after its last use |
+| The read of a waiter in etcd's lock and election recipes | Until the edge has passed on one for each 32 KiB of the directory, and takes that |
+| A watch from before the edge had its range | For each page of history |
+| A read of an old revision, of part of a range that it lacks, or as a stream | Always, with the whole reply |
+| Lock, Campaign and operators' calls | Always. A grant takes one more |
+
+`--edge-memory-bytes` is a quarter of the edge's memory by default. Half of it is for keys, and one range may take half of that. When they are full, the edge drops the keys that were read least lately, and passes those reads on. Watches need no keys, but keep them while half of that room is free. A quarter is for recent changes, and a quarter, or 16 MiB if that is more, for replies that it passes on. A longer reply fails with OutOfRange. One watched revision may briefly take 64 MiB more, and a longer one makes the edge fetch its keys again. A source keeps up to 128 MiB of recent changes for its edges.
+
+Besides, each single key that an edge follows takes about 750 B there and 500 B on its source. For reads it follows one for each 2 KiB of the setting, up to 262,144, or an eighth as many ranges. It passes further reads on.

@@ -175,3 +175,13 @@ A release before 0.4.0 leaves the note in place, erases the log's run number, an
 | 0.4.0 | `bc9ab468` | 5 | `0.4.0 (format 5)` | 0.5.0 |
 
 After an upgrade from 0.1.0 with every node stopped, clients log in again. A member that has lost its disk must be replaced first.
+
+## What early releases leave behind
+
+| Problem | What to do | Id |
+|---|---|---|
+| The successor of a takeover by 0.4.0 does not stop lost members whose certificates are revoked or expired, or that lack peer TLS. Both clusters then serve | Make sure that they cannot start before you revoke certificates or turn peer TLS on | **0.4/fix19-1** |
+| Voters of 0.4.0 hang up on a certificate that lacks the caller's address, so a takeover takes them for dead | Make sure that they are stopped | 0.4/takeover-5 |
+| A trial that 0.4.0 restored stops the whole cluster, if it starts at an address that a member was given while it was down | Move such trials' folders away. Start the voters with `--ignore-successor` | **0.4/raft3-2** |
+| After a restore or import by an earlier release, revisions have 16 digits. Lua clients round them, and get up to 100 changes twice | Send a watch's start as a string | **0.4/J11** |
+| A node that moved to `--wal-dir` under 0.1.0 or 0.2.0, and has written no checkpoint since, loses later writes if it starts without the flag | Delete the old `log/` after a move | |

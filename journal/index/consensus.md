@@ -8,7 +8,7 @@ Written by `scripts/index-journal.py`.
 | [The path of a commit and of a read](../commit-path.md) | Cuts the 58 wake-ups and nine threads of one put | current |
 | [The thresholds of consensus in 0.5.0](../consensus-rules-of-0.5.0.md) | The finer rules for rounds, health, failover, membership and replicas, as released | current |
 | [The consensus core in parts](../core-in-parts.md) | `Core` went from 38 fields and 348 methods to 27 and 248, and its parts assert their own invariants, with the same events on 400 seeds | current |
-| [The finer rules of consensus and a node in 0.6.0](../finer-rules-of-0.6.0.md) | The thresholds and rare cases that only a maintainer needs, which the manual leaves out | current |
+| [The finer rules of 0.6.0](../finer-rules-of-0.6.0.md) | The thresholds and rare cases that only a maintainer needs, which the manual leaves out | current |
 | [Helping unchanged clients off a frozen node](../freeze-guard.md) | A second process resets the client connections of a frozen node | current |
 | [One model of health, and named durations](../health-model.md) | Monitors report symptoms, and one table gives each symptom's consequences | current |
 | [Breaking up the node's shared state](../node-structure.md) | Each of the node's jobs has a folder and a handle | current |
