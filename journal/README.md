@@ -5,27 +5,36 @@ An entry describes the code at the time that it was written. The [manual](../REA
 
 ## Twenty decisions that explain the system
 
+All are current. Where a later entry has refined one, its first lines say so.
+
 | Decision | Result |
 |---|---|
-| [What existing stores do, and what we do differently](prior-art.md) | Counts the load of a blip, and compares existing stores against it |
+| **The goal** | |
+| [What existing stores do, and what we do differently](prior-art.md) | Connections, lists and watches are the load of a restart, so that work stays off the leader |
+| **Serving a fleet** | |
+| [Edges: a mirror of what clients use](edges.md) | A node without a disk keeps only what its clients follow, over one ordered link to a voter |
+| [One stream for an instance](attach.md) | `Attach` joins in one round trip, and sends views as differences between states |
+| [HTTP/2 framing of our own](http2.md) | Replies go straight into the socket's write, and an idle connection has no buffers |
+| **Overload** | |
+| [One window for a handshake and its start](one-window.md) | A new client waits in one queue, before its handshake, and nobody is told to come back |
+| [One rule for placing clients](placement.md) | Clients move only to nodes with room, and every move comes from one budget |
+| [Write credit](write-credit.md) | One credit, returned at apply, replaces six limits on writes |
+| [One budget for a client's probes, dials and moves](client-budget.md) | Each step doubles one backoff, so clients leave a dead node quickly and do not feed an overload |
+| **Leases** | |
 | [Renewals: in the leader's memory, or in the log](renewals.md) | Renewals and the lease clock are in the log, so an election restarts no TTL |
-| [The lease clock under load](lease-clock-under-load.md) | The lease clock slows while nodes lag, so that load alone ends no session |
+| [Leases that lengthen under strain](lengthened-leases.md) | A node that loses packets answers a renewal with three times the TTL |
+| [The client: what it believes, and saying when it does not know](client-beliefs.md) | Grants and views say when they are in doubt or stale |
+| **Consensus and recovery** | |
 | [Pacing rounds, and driving raft-rs](rounds.md) | An idle node sends at once, and a busy one gathers its rounds |
-| [raft-rs in one module](raft-module.md) | Only `consensus/src/raft/` uses raft-rs |
-| [One model of health, and named durations](health-model.md) | Monitors report symptoms, and one table gives each symptom's consequences |
-| [Replacing a leader before the election timeout](quick-failover.md) | A majority that suspects its leader replaces it before the election timeout |
+| [Replacing a leader before the election timeout](quick-failover.md) | A majority that suspects its leader replaces it at once |
 | [Who a node is](identity.md) | A Raft id names a log, so a member with a new disk is a new voter |
-| [A bare majority never passes the survey by time (K1, K6)](bare-majority.md) | After a reboot, a bare majority waits for another voter or for the operator |
+| [A bare majority never passes the survey by time](bare-majority.md) | After a reboot, a bare majority waits for another voter or for the operator |
+| **Storage** | |
 | [The log: one frame per sync](log.md) | Each sync writes one checksummed frame, so a torn tail is told from damage |
 | [Keys first, values later](cold-start.md) | A node serves from an index of its keys, and loads the values afterwards |
 | [History: key-indexed segments, not an LSM](history.md) | History is immutable segments indexed by key, so compaction is an unlink |
-| [Deciding in order, and changing the tree on several threads](parallel-apply.md) | One thread decides the commands, and several change the key tree |
-| [HTTP/2 framing of our own](http2.md) | Replies go straight into the socket's write, and an idle connection has no buffers |
-| [One design for overload](overload.md) | Three queueing delays decide when events, new clients and writes wait |
-| [Write credit](write-credit.md) | One credit, returned at apply, replaces six limits on writes |
-| [One memory budget](memory.md) | All buffers for clients draw on one budget |
-| [Edges: a mirror of what clients use](edges.md) | A node without a disk mirrors only what its clients follow |
-| [The client: what it believes, and saying when it does not know](client-beliefs.md) | Grants and views say when they are in doubt or stale |
+| **Moving in, and testing** | |
+| [Moving in from a running etcd](live-move-from-etcd.md) | A client command copies etcd's changes into a read-only cluster, and etcd's own alarm freezes it for the cut-over |
 | [The simulator](simulator.md) | The simulator drives the shipping state machines by hand, on one thread |
 
 ## Every entry

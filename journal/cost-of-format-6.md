@@ -1,6 +1,6 @@
 # What the fixes of format 6 cost
 
-> Area: performance. Status: current. Result: A contended lock passes on 29% less often, and the ready p99 after a blackout doubles.
+> Area: performance. Status: superseded. Result: A contended lock passes on 29% less often, and the ready p99 after a blackout doubles. [Hails](hails.md) have since shortened the hand-over.
 
 **A contended lock is handed over 29% less often, and after a blackout the ready p99 is twice as long.** Blips and failovers show no clear cost.
 

@@ -1,6 +1,6 @@
 # The overload rules of 0.5.0
 
-> Area: overload. Status: current. Result: Every threshold of admission, event delay, shedding, credit and memory, as released.
+> Area: overload. Status: superseded. Result: Every threshold of admission, event delay, shedding, credit and memory, as released. [One window](one-window.md) and [placement](placement.md) have replaced those of admission and shedding.
 
 [Overload](../docs/overload.md) is the short account. These are the rules of `25792395` in full.
 

@@ -1,6 +1,6 @@
 # A line before an idle shard
 
-> Area: overload. Status: current. Result: An idle shard with a line before it opens places quickly.
+> Area: overload. Status: superseded. Result: An idle shard with a line before it opens places quickly. [One window](one-window.md) has replaced it.
 
 ## The problem
 

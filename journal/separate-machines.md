@@ -1,6 +1,6 @@
 # Separate machines, and how far from ten times the fleet
 
-> Area: performance. Status: current. Result: The targets for 40,000 and for 400,000 instances were both missed.
+> Area: performance. Status: superseded. Result: The targets for 40,000 and for 400,000 instances were both missed. [The restart with one window](the-restart-with-one-window-and-attach.md) and [edges](tenfold-on-edges.md) have later runs.
 
 The goals were ready p99 of 100 ms for 40,000 instances on five voters, and 250 ms for 400,000 with
 replicas. **Neither was met:** they took 250 ms and 16.6 s. The first is the five links, and ten replicas bring it

@@ -1,6 +1,6 @@
 # A fleet behind starved replicas never settled, and lost live sessions (scale-1)
 
-> Area: testing. Status: current. Result: The cause was how replicas chose and shared their sources.
+> Area: testing. Status: superseded. Result: The cause was how replicas chose and shared their sources. Their tiers have since [been deleted](no-tiers.md).
 
 **Found by** [0.4.0's runs on separate machines](tenfold.md#the-runs-of-040). That entry blamed shedding. **The cause was how replicas choose and share their sources.**
 

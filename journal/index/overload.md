@@ -13,11 +13,11 @@ Written by `scripts/index-journal.py`.
 | [Distance and jitter are not overload](../longer-paths.md) | Discounting a level delay was removed, since a full queue that drops packets is level too | rejected |
 | [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |
 | [One window for a handshake and its start](../one-window.md) | A client waits before its handshake, in one line, and the window is back 3 s after a shortage, not 18 | current |
-| [The overload rules of 0.5.0](../overload-rules-of-0.5.0.md) | Every threshold of admission, event delay, shedding, credit and memory, as released | current |
+| [The overload rules of 0.5.0](../overload-rules-of-0.5.0.md) | Every threshold of admission, event delay, shedding, credit and memory, as released. One window and placement have replaced those of admission and shedding | superseded |
 | [One design for overload](../overload.md) | Three queueing delays decide when events, new clients and writes wait | current |
 | [Past saturation, and on one machine, after admission, placement and longer leases](../past-saturation-with-one-window.md) | Goodput holds to four times capacity and our clients lose few sessions. Ten times capacity still collapses, and etcd's client still loses sessions on weak links | current |
 | [One rule for placing clients](../placement.md) | Lines follow each node's pace, from one budget. A sick node stops by permit, but a link that collapses still costs stock clients' sessions | current |
-| [A line before an idle shard](../reopening-admission.md) | An idle shard with a line before it opens places quickly | current |
+| [A line before an idle shard](../reopening-admission.md) | An idle shard with a line before it opens places quickly. One window has replaced it | superseded |
 | [Sending clients away from a node that cannot serve](../shedding.md) | A node that cannot answer promptly sends its clients elsewhere | superseded |
 | [Slow nodes, among five or sixty](../slow-nodes.md) | A node that is slower than most leaves newcomers to the others, and running clients move only where they are served late. A starved voter's p99 falls by over a third. Ten times the load still collapses | current |
 | [Storms with memory or history short](../storms-short-of-memory-or-history.md) | The storm model limits memory and history too, and found no bug | current |

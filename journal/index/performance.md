@@ -7,7 +7,7 @@ Written by `scripts/index-journal.py`.
 | [Where a put's time goes on separate machines](../a-put-on-separate-machines.md) | A put waits in the network's queue, three times over, and not for the disk | current |
 | [Apply at 400,000 and a million: joins, wake-ups and access checks](../apply-at-scale.md) | A blip of joins takes a third less of the apply thread. The stock start's puts cost what they did, and the target at a million is missed | current |
 | [The baseline, and the runs behind the published figures](../baseline.md) | The first full blip passed every check, with a ready p99 of 2,900 ms | current |
-| [What the fixes of format 6 cost](../cost-of-format-6.md) | A contended lock passes on 29% less often, and the ready p99 after a blackout doubles | current |
+| [What the fixes of format 6 cost](../cost-of-format-6.md) | A contended lock passes on 29% less often, and the ready p99 after a blackout doubles. Hails have since shortened the hand-over | superseded |
 | [What the fixes cost](../cost-of-the-fixes.md) | Measures the sum of the fixes since `76c9deb` | current |
 | [Figures of earlier builds](../figures-of-earlier-builds.md) | The published figures before 0.4.0 | superseded |
 | [Figures of 0.4.0](../figures-of-format-4.md) | Every run of 0.4.0 beside 0.3.0 | superseded |
@@ -20,7 +20,7 @@ Written by `scripts/index-journal.py`.
 | [Past saturation, after the clients' budget and riding events](../past-saturation-after-the-budget.md) | The Go module no longer feeds an overload. etcd's own client gains nothing yet | superseded |
 | [What existing stores do, and what we do differently](../prior-art.md) | Counts the load of a blip, and compares existing stores against it | current |
 | [Many small machines on one large one](../saturation-benchmark.md) | One machine shows the burst and the silent voters that only separate machines had shown | current |
-| [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed | current |
+| [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed. The restart with one window and edges have later runs | superseded |
 | [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
 | [400,000 instances on edges](../tenfold-on-edges.md) | 400,000 have got through a failover on 60 edges of 4 cores, with the p99 missed. They lose some sessions, or do not finish starting, where the hosts withhold a quarter of the CPU or more | current |
 | [400,000 instances, through a failover](../tenfold.md) | 0.4.0 lost sessions at 400,000 behind tiers of replicas. Edges have since carried them | superseded |

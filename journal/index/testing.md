@@ -24,7 +24,7 @@ Written by `scripts/index-journal.py`.
 | [Two of the simulator's checks were wrong](../simulator-checks.md) | Two failures in 4,000 fresh seeds were faults of the checks | current |
 | [Six seeds in which a connected majority did not commit](../simulator-stalls.md) | All six were waits that the guarantees state | current |
 | [The simulator](../simulator.md) | The simulator drives the shipping state machines by hand, on one thread | current |
-| [A fleet behind starved replicas never settled, and lost live sessions (scale-1)](../starved-replicas.md) | The cause was how replicas chose and shared their sources | current |
+| [A fleet behind starved replicas never settled, and lost live sessions (scale-1)](../starved-replicas.md) | The cause was how replicas chose and shared their sources. Their tiers have since been deleted | superseded |
 | [Replicas in the storm model](../storm-replicas.md) | A coarse model shows the collapse at 400,000 on one machine | current |
 | [Tests for the last open bugs that had none](../tests-for-the-last-open-bugs.md) | Six known issues each got an expected failure | current |
 | [What the test harnesses of 0.5.0 play and check](../tests-of-0.5.0.md) | A catalogue of the faults, checks and scenarios of each harness, as released | current |
