@@ -90,3 +90,14 @@ Seeds 1 and 3, which have silent replicas and slow links, settled, but etcd's cl
 - **A starved node took a second to give its metrics,** so the samples fell behind and the fleet ended under them. Each node now has a thread of its own, and the script shares the nodes' priority.
 - **The threads' wait for a core called every run generator-bound.** Go has many threads that each wait a little. The test is now whether the cores were full, the starts late, or the wire late.
 - **One good window counted as full pace,** in a run that took 20 s to settle. The pace must now last.
+
+## The cases in 0.6.0
+
+| Case | Nodes | What happens |
+|---|---|---|
+| `blip`, `burst`, `silent-two` | Five voters with mutual TLS, capped disks and a 2 ms path | A twentieth of 40,000 Go clients restart, on a twentieth of the CPU and links. One voter is slower |
+| `single-cores` | Five voters | A tenth of 40,000 start, on a tenth of a core each |
+| `load-x1` to `load-x10` | Eight replicas | Up to ten times the fleet that their links can start |
+| `crowd` | The same | More Go clients than the links can carry |
+| `weak-three`, `weak-all`, `recovery` | The same | Some or all links lose most of their speed, for good or for 20 s |
+| `--search` | Either | Drawn from a seed: links, cores or losses go bad and heal. The fleet must then settle within 20 s |

@@ -630,3 +630,19 @@ The threads `player-relay` and `player-expiry` run inside each voter, on its cor
 3. Everything is healed. Every lease must expire, and every node and watch catch up.
 4. With overloaded nodes, an abandoned lease must expire within its bound. Then all voters fail, and just enough return.
 5. Sometimes all nodes but one are rolled back. That one must stop, and keep its writes.
+
+## The narrow tests of each promise in 0.6.0
+
+The simulator and the fault test check [the promises](../docs/guarantees.md) as a whole. These tests are narrower. `consensus::` is in `crates/consensus/tests/stories`, `node::` in `crates/node/tests/cluster`, and `TestKnown01` to `26`, each a fault that was reported in etcd or Consul, in `tests/go/faults`.
+
+| Promise | Tests |
+|---|---|
+| P1 | `consensus::nothing_commits_before_a_majority_has_synced`, `Known18` |
+| P2 | `node::a_diverged_member_stops_and_stays_stopped`, `Known17`, `Known22` |
+| P3 | `consensus::only_a_batch_that_was_never_sent_is_reported_as_not_applied` |
+| P4 | `consensus::a_deposed_leader_confirms_nothing_and_the_read_is_retried`, `Known15`, `Known16` |
+| P5 | `crates/watch/tests`, `Known09` to `Known12` |
+| P6 | `Known06` to `Known08` |
+| P7 | `consensus::lease_clock`, `consensus::mass_expiry`, `Known01` to `Known04` |
+| P8 | `consensus::elections`, `consensus::links`, `TestOverloadBringsOnlyDelayAndRefusals` |
+| P9 | `consensus::incarnations`, `node::identity`, `node::recovery`, `Known19`, `Known20` |
