@@ -152,6 +152,15 @@ preamble | earlier values | changes | index by key | revision marks | footer
 
 ## A start
 
+| An empty node with | Does |
+|---|---|
+| `--initial-cluster` naming several members | Joins them if they are a cluster. Otherwise it founds one with them if all their peer URLs are on loopback, after `tidewater init`, with `--initial-cluster-state new`, or if one of them was restored or imported. Failing that, it waits. |
+| No other member named | Founds a cluster if its peer URLs are on loopback, after `tidewater init`, or with `--initial-cluster-state new`. Otherwise it joins a cluster that dials it, and stops if none does for 20 s. |
+| `--initial-cluster-state existing` | Takes the id that `member add` gave its peer URLs, once the cluster has a leader. It stops if nobody answers for 20 s. |
+| `--replica-of` | Asks for up to 20 s, and takes a random id. |
+
+A node with a used folder goes straight to the survey, unless it:
+
 | Is | Then it first |
 |---|---|
 | The only voter, or one of two | Listens, and asks the members that it knows and those in its flags. Its disk may be from before the cluster grew, and it adopts a newer member list |
