@@ -19,6 +19,9 @@
 //! Writes on their way along a long path stand ahead of nothing. So the share grows by as much again
 //! for each 25 ms of the path, within the budget.
 //!
+//! A large fleet keeps a slow node's apply behind whatever that node writes. There a write's credit comes
+//! back once the leader has applied it, since it then stands only in this node's own [`Lag`].
+//!
 //! While the node's fast [`readers`] of events are outrun, its rate is its part of the least that
 //! such a reader takes.
 
@@ -46,9 +49,14 @@ const ROUND_WRITES: usize = SHARD_WRITES / 4;
 const BUDGET_FLEET_SIZE: u64 = 400_000;
 
 /// A fleet's expiry and renewals delay writes too, whatever the windows are. So beyond this size the delay
-/// that is tolerated grows in proportion, up to so many times. The budget still bounds what writes can add.
+/// that is tolerated grows in proportion, up to so many times, and a shard's writes with it. The budget still
+/// bounds what writes can add.
 const PATIENT_FLEET_SIZE: u64 = 100_000;
 const MOST_PATIENCE: f64 = 5.0;
+
+/// Credit that comes back early has been out for at least this long, since the lags are a little stale. So a
+/// flood adds at most ten windows a second to a node that lags.
+const LEAST_LOAN_TIME: Duration = Duration::from_millis(100);
 
 /// The values that a write keeps count as its bytes, up to this much. Such a write already leaves
 /// alone, and a heavier one would find no room in a queue that others use.
@@ -104,6 +112,16 @@ pub struct Grant {
     pub rate: Option<u64>,
     /// The most leases that the cluster has lately held.
     pub fleet_size: u64,
+    pub lag: Lag,
+}
+
+/// Where a node's writes wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lag {
+    /// Any that is older than this has been committed, and the leader has applied it.
+    pub shared: Duration,
+    /// How long committed entries wait for this node's apply.
+    pub own: Duration,
 }
 
 /// One node's, shared by its shards.
@@ -119,6 +137,11 @@ pub struct Credit {
     line: VecDeque<usize>,
     /// How many writes each shard has out on the window.
     writes_out: BTreeMap<usize, usize>,
+    /// The window's loans that still count against it, by their numbers.
+    counted: BTreeMap<u64, Loan>,
+    loans_made: u64,
+    /// The weight of those that no longer count, and are yet to be applied here. It stays within the budget.
+    returned_early: u64,
     /// Each shard's.
     readers: BTreeMap<usize, Readers>,
     are_readers_outrun: bool,
@@ -144,6 +167,7 @@ struct Account {
 #[derive(Debug)]
 #[must_use]
 pub struct Loan {
+    number: u64,
     source: Source,
     weight: u64,
     shard: usize,
@@ -182,6 +206,9 @@ impl Credit {
             window_parts: tuning.parts as f64,
             line: VecDeque::new(),
             writes_out: BTreeMap::new(),
+            counted: BTreeMap::new(),
+            loans_made: 0,
+            returned_early: 0,
             readers: BTreeMap::new(),
             are_readers_outrun: false,
             next_outsize: Some(now),
@@ -218,7 +245,14 @@ impl Credit {
         queue: &mut FairQueue<T>,
         now: Instant,
     ) -> Option<(Loan, Vec<T>)> {
+        while self.early_return_at().is_some_and(|at| at <= now)
+            && let Some((_, loan)) = self.counted.pop_first()
+        {
+            self.returned_early += loan.weight;
+            self.settle(loan, now);
+        }
         let place = self.line.iter().position(|&other| other == shard);
+        let most_writes = SHARD_WRITES * self.stretch().max(self.patience() as u64) as usize;
         let (ahead, part) = (place.unwrap_or(self.line.len()) as u64, self.part());
         let (mut source, mut round) = (Source::Window, Vec::new());
         let has_turn = self.window.lent + ahead * part < self.window_size()
@@ -226,7 +260,7 @@ impl Credit {
         if self
             .writes_out
             .get(&shard)
-            .is_some_and(|out| out + ROUND_WRITES > SHARD_WRITES * self.stretch() as usize)
+            .is_some_and(|out| out + ROUND_WRITES > most_writes)
         {
             self.line.retain(|&other| other != shard);
         } else if has_turn || queue.is_empty() {
@@ -255,7 +289,9 @@ impl Credit {
         let weight = COMMAND_WEIGHT + round.iter().map(|write| write.weight).sum::<u64>();
         // Requests that were read together are then answered together, in one socket write.
         round.sort_by_cached_key(|write| write.arrival);
+        self.loans_made += 1;
         let loan = Loan {
+            number: self.loans_made,
             source,
             weight,
             shard,
@@ -270,11 +306,34 @@ impl Credit {
     pub fn retry_at(&self, shard: usize, now: Instant) -> Option<Instant> {
         let place = self.line.iter().position(|&other| other == shard);
         let turn = place.and_then(|ahead| self.turn_at(ahead as u64));
-        let times = [turn, Some(self.reserve.paid_at), self.next_outsize];
+        let times = [
+            turn,
+            Some(self.reserve.paid_at),
+            self.next_outsize,
+            self.early_return_at(),
+        ];
         times.into_iter().flatten().filter(|&at| at > now).min()
     }
 
     pub fn repay(&mut self, loan: Loan, now: Instant) {
+        match loan.source == Source::Window && self.counted.remove(&loan.number).is_none() {
+            true => self.returned_early -= loan.weight,
+            false => self.settle(loan, now),
+        }
+    }
+
+    /// When the oldest loan comes back without being repaid. Beside a smaller fleet only a flood makes a
+    /// node lag, and it may be the node's own.
+    fn early_return_at(&self) -> Option<Instant> {
+        let (_, oldest) = self.counted.first_key_value()?;
+        let time = self.grant.lag.shared.max(LEAST_LOAN_TIME);
+        (self.grant.fleet_size > PATIENT_FLEET_SIZE
+            && self.grant.lag.own > time
+            && self.returned_early + oldest.weight <= self.tuning.budget)
+            .then(|| oldest.since + time)
+    }
+
+    fn settle(&mut self, loan: Loan, now: Instant) {
         let trip = now - loan.since;
         *self.writes_out.entry(loan.shard).or_default() -= loan.writes;
         match loan.source {
@@ -310,8 +369,7 @@ impl Credit {
 
     fn resize(&mut self, quickest: Duration) {
         let parts = self.tuning.parts as f64;
-        let patience = self.grant.fleet_size as f64 / PATIENT_FLEET_SIZE as f64;
-        let tolerated = (self.tuning.tolerated).mul_f64(patience.clamp(1.0, MOST_PATIENCE));
+        let tolerated = self.tuning.tolerated.mul_f64(self.patience());
         if quickest <= self.baseline.max(self.path) + tolerated {
             self.window_parts = (self.window_parts + self.window_parts.min(1.0)).min(parts);
         } else if self.window_parts > 1.0 / parts {
@@ -323,7 +381,14 @@ impl Credit {
         }
     }
 
+    fn patience(&self) -> f64 {
+        (self.grant.fleet_size as f64 / PATIENT_FLEET_SIZE as f64).clamp(1.0, MOST_PATIENCE)
+    }
+
     fn lend(&mut self, loan: &Loan) {
+        if loan.source == Source::Window {
+            self.counted.insert(loan.number, Loan { ..*loan });
+        }
         let (source, weight, now) = (loan.source, loan.weight, loan.since);
         *self.writes_out.entry(loan.shard).or_default() += loan.writes;
         let (account, cost) = match source {

@@ -1,6 +1,8 @@
 //! The node's calls about [write credit](crate::voter::grants).
 
-use tidewater_flow::credit::Grant;
+use std::time::Duration;
+
+use tidewater_flow::credit::{Grant, Lag};
 use tidewater_flow::sealing::Unsealed;
 
 use super::Core;
@@ -24,7 +26,16 @@ impl Core {
 
     /// What this node may write.
     pub fn grant(&self) -> Grant {
-        (self.grants).grant(&self.cx, self.members.current.voters().count() as u32)
+        let leaders_lag = self.grants.latest.and_then(|grant| grant.apply_lag_ms);
+        let lag = leaders_lag.map_or_else(Lag::default, |millis| Lag {
+            shared: self.upstream.pending.lag(self.cx.now) + Duration::from_millis(millis.into()),
+            own: self.apply_lag(),
+        });
+        let voters = self.members.current.voters().count() as u32;
+        Grant {
+            lag,
+            ..self.grants.grant(&self.cx, voters)
+        }
     }
 
     /// How many write much, of this node and those that report to it.

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidewater_flow::credit::Grant;
+use tidewater_flow::credit::{Grant, Lag};
 use tidewater_flow::demand::{Demand, DemandMeter};
 use tidewater_flow::sealing::Sealing;
 
@@ -89,6 +89,7 @@ impl Grants {
             nodes: latest.map_or(voters, sharing),
             rate: granted_rate.into_iter().chain(sealing.rate()).min(),
             fleet_size: *fleet_size,
+            lag: Lag::default(),
         }
     }
 }

@@ -107,3 +107,26 @@ fn among_many_writers_the_busiest_gets_the_largest_share() {
     let parts = [REPLICA, LAST_REPLICA].map(|id| cluster.core(id).grant().nodes);
     assert_eq!(parts, [12, 5], "equal shares would be eighths");
 }
+
+#[test]
+fn a_node_tells_its_own_lag_from_the_leaders_and_from_a_wait_for_commits() {
+    let mut cluster = Cluster::new(3);
+    let leader = cluster.leader().unwrap();
+    let follower = leader % 3 + 1;
+    cluster.node(follower).apply_stalled = true;
+    cluster.write(follower, "applied by the leader");
+    cluster.run(600 * MS);
+    let lag = cluster.core(follower).grant().lag;
+    assert!(lag.own >= 600 * MS && lag.shared.is_zero(), "{lag:?}");
+
+    cluster.node(leader).apply_stalled = true;
+    cluster.write(follower, "only committed");
+    cluster.run(400 * MS);
+    let before = cluster.core(follower).grant().lag.shared;
+    assert!(before >= 250 * MS, "{before:?}");
+
+    cluster.separate(&[follower], &[leader, follower % 3 + 1]);
+    cluster.propose(follower, "not committed");
+    cluster.run(300 * MS);
+    assert!(cluster.core(follower).grant().lag.shared >= before + 290 * MS);
+}

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{
+    demand::{Demand, DemandMeter},
     fair_queue::{self, Flow},
     sealing::{Sealing, Unsealed},
 };
@@ -319,6 +320,7 @@ fn the_budget_grows_with_a_vast_fleet_but_stays_within_the_leaders_queue() {
             nodes,
             rate,
             fleet_size,
+            ..Grant::default()
         });
         credit.gauges().window * 128 / MIB
     };
@@ -368,8 +370,8 @@ fn a_large_fleets_own_delay_leaves_the_window_alone() {
         let mut credit = Credit::new(Tuning::DEFAULT, now);
         credit.set_grant(Grant {
             nodes: 16,
-            rate: None,
             fleet_size,
+            ..Grant::default()
         });
         let whole = credit.gauges().window;
         let mut queue = FairQueue::new(crate::fair_queue::Tuning::DEFAULT);
@@ -385,4 +387,105 @@ fn a_large_fleets_own_delay_leaves_the_window_alone() {
     assert!(!is_window_whole(400_000, 900));
     assert!(!is_window_whole(100_000, 300));
     assert!(!is_window_whole(10_000_000, 1100));
+}
+
+/// A voter among 48 edges, in the expiry of 400,000 leases. One connection brings it 7,500 puts a second.
+/// Its apply lags as `own_ms` says for each second. Returns the most that waited for credit, and the refusals.
+fn slow_voter(own_ms: &[u32], leaders_ms: u32) -> (usize, usize) {
+    const OTHERS_DEMAND: u64 = 20_000_000;
+    let start = Instant::now();
+    let (mut credit, flow) = (Credit::new(Tuning::DEFAULT, start), Flow::default());
+    let (mut queue, mut out) = (FairQueue::new(fair_queue::Tuning::DEFAULT), VecDeque::new());
+    let (mut meter, mut waiting, mut most_waiting, mut refused) = (DemandMeter::default(), 0, 0, 0);
+    let (put, shared) = (weight(294, 0), (leaders_ms + 10) * MS);
+    let mut listed = VecDeque::from([3750 * put; 500]);
+    meter.record(Duration::ZERO, listed[0]);
+    for ms in 0..1000 * (own_ms.len() as u32 - 1) {
+        let (now, metered) = (start + ms * MS, (ms + 500) * MS);
+        let [from, to] = [0, 1].map(|next| own_ms[ms as usize / 1000 + next]);
+        let own = (from * (1000 - ms % 1000) + to * (ms % 1000)) / 1000 * MS;
+        listed.push_back(meter.demand(metered));
+        let demand = listed.pop_front().map(|own| Demand {
+            own,
+            total: own + OTHERS_DEMAND,
+        });
+        credit.set_grant(Grant {
+            nodes: demand.unwrap().parts(53),
+            rate: Some(94_000_000),
+            fleet_size: 470_000,
+            lag: Lag { shared, own },
+        });
+        while let Some((_, loan)) = out.pop_front_if(|(sent, _)| *sent + own + 10 * MS <= now) {
+            credit.repay(loan, now);
+        }
+        for _ in 0..7 + ms % 2 {
+            assert!(queue.push(&flow, (), put, now).is_ok());
+            waiting += 1;
+        }
+        while queue.pop_refused(now).is_some() {
+            (waiting, refused) = (waiting - 1, refused + 1);
+        }
+        while let Some((loan, writes)) = credit.take_round(0, &mut queue, now) {
+            waiting -= writes.len();
+            meter.record(metered, loan.weight);
+            out.push_back((now, loan));
+        }
+        most_waiting = most_waiting.max(waiting);
+    }
+    (most_waiting, refused)
+}
+
+#[test]
+fn a_voter_that_lags_in_a_large_fleets_expiry_takes_all_its_clients_writes() {
+    let as_sampled: [&[u32]; 3] = [
+        &[0, 200, 400, 400, 500, 700, 200, 0, 0, 0, 0, 0, 0, 0],
+        &[
+            0, 400, 500, 800, 1000, 1300, 700, 600, 400, 500, 500, 400, 600, 600,
+        ],
+        &[
+            500, 900, 1000, 1600, 1900, 2400, 2600, 2800, 3100, 1100, 1400, 1200, 1000, 900,
+        ],
+    ];
+    for own_ms in as_sampled {
+        for leaders_ms in [0, 100, 200] {
+            let (waiting, refused) = slow_voter(own_ms, leaders_ms);
+            assert!(waiting < 1000 && refused == 0, "{waiting}, {refused}");
+        }
+    }
+}
+
+/// What a flood gets out in ten seconds, if none of it is applied on its node.
+fn written_unapplied(fleet_size: u64, shared: Duration, own: Duration) -> u64 {
+    let start = Instant::now();
+    let (mut credit, flooder) = (Credit::new(Tuning::DEFAULT, start), Flow::default());
+    let (mut queue, mut loans) = (FairQueue::new(fair_queue::Tuning::DEFAULT), Vec::new());
+    for waited in (0..1000).map(|step| 10 * step * MS) {
+        credit.set_grant(Grant {
+            fleet_size,
+            lag: Lag {
+                shared: shared.min(waited),
+                own: own.min(waited),
+            },
+            ..Grant::default()
+        });
+        while queue.push(&flooder, (), 100_000, start + waited).is_ok() {}
+        loans.extend(std::iter::from_fn(|| {
+            credit.take_round(0, &mut queue, start + waited)
+        }));
+    }
+    let written = loans.iter().map(|(loan, _)| loan.weight).sum::<u64>();
+    for (loan, _) in loans {
+        credit.repay(loan, start + 10_000 * MS);
+    }
+    assert_eq!((credit.gauges().lent, credit.returned_early), (0, 0));
+    written / MIB
+}
+
+#[test]
+fn credit_comes_back_early_only_for_a_nodes_own_lag_in_a_large_fleet_and_within_the_budget() {
+    let (none, endless) = (Duration::ZERO, Duration::MAX);
+    assert!((16..=18).contains(&written_unapplied(400_000, none, endless)));
+    assert_eq!(written_unapplied(100_000, none, endless), 2);
+    assert_eq!(written_unapplied(400_000, endless, endless), 2);
+    assert_eq!(written_unapplied(400_000, none, none), 2);
 }

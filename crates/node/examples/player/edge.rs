@@ -209,6 +209,7 @@ impl<'a> Edge<'a> {
             nodes,
             rate,
             fleet_size: self.workload.options.instances,
+            ..Grant::default()
         });
     }
 

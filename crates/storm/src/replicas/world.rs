@@ -369,8 +369,8 @@ impl World {
         let (node, index) = (&mut self.nodes[node], self.log.len());
         node.credit.set_grant(Grant {
             nodes: node.demand.parts(writers),
-            rate: None,
             fleet_size: self.setting.instances as u64,
+            ..Grant::default()
         });
         let (cost, start_writes) = node.propose_writes(index, self.now, instant);
         self.proposed += cost;

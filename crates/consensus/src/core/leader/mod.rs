@@ -234,6 +234,7 @@ impl Core {
             rate: asked.chain(self.grants.sealing.asked_rate()).min(),
             term: self.term().0,
             clock_ms: clock.as_millis() as u64,
+            apply_lag_ms: Some(self.apply_lag().as_millis() as u32),
             beat_us: beat.as_micros() as u32,
         });
     }
