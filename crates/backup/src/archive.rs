@@ -24,10 +24,14 @@ use object_store::{
 };
 use tracing::warn;
 
-use crate::{Location, location::lacks_hard_links, messages::describe, segment::Link};
+use crate::{
+    Location,
+    location::{LOG, lacks_hard_links},
+    messages::describe,
+    segment::Link,
+};
 
 const END: &str = "end";
-pub(crate) const LOG: &str = "log";
 const FULL: &str = "full";
 const SUMS: &str = "sums";
 /// A partial file that nobody has written for this long belongs to an uploader that died.

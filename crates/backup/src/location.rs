@@ -27,8 +27,10 @@ use tidewater_client::Error;
 use tidewater_wire::operatorpb::ReadLogRequest;
 use tracing::warn;
 
-use crate::{Source, archive::LOG};
+use crate::Source;
 
+/// The folder of an archive that has its segments.
+pub(crate) const LOG: &str = "log";
 /// How long one S3 request is retried before its failure is reported.
 const RETRY_TIME: Duration = Duration::from_secs(15);
 /// How long an S3 request may take in all. One request downloads a whole full backup.

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use tidewater_wire::LogIndex;
 
-use crate::voter::beat::Cue;
-
 /// Groups of entries that have been handed on and not yet acknowledged.
 #[derive(Default)]
 pub struct Window {
@@ -121,6 +119,25 @@ impl Pacer {
     pub fn start_round(&mut self, now: Duration, served: usize) {
         (self.started, self.is_hurried, self.invites_a_pair) = (now, false, false);
         self.busy = served >= BUSY_ROUND;
+    }
+}
+
+/// The beat, as one kind of round is to follow it in one poll.
+#[derive(Clone, Copy, Default)]
+pub struct Cue {
+    pub beat: Duration,
+    /// The node sends something in this poll anyway, so the round would share its wake-up or its packets.
+    pub has_company: bool,
+}
+
+impl Cue {
+    pub fn is_on(self) -> bool {
+        !self.beat.is_zero()
+    }
+
+    /// The least gap after the last round. A round goes a little early for company, or waits a little for it.
+    pub fn gap(self) -> Duration {
+        self.beat * if self.has_company { 2 } else { 4 } / 3
     }
 }
 

@@ -11,11 +11,10 @@ use clap::{Args, value_parser};
 use serde::{Deserialize, Serialize};
 
 use crate::access::Access;
-use crate::fleet::{Campaign, FULL_SIZE, Shape, Start};
+use crate::fleet::{Campaign, FULL_SIZE, Shape, Start, Values};
 use crate::generator::Assignment;
 use crate::keys::KeyStyle;
 use crate::profile::Profile;
-use crate::values::Values;
 use crate::workload::Workload;
 
 /// Carries an [`Assignment`] to the generators that the coordinator starts. It may hold a password,

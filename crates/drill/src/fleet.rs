@@ -10,7 +10,6 @@ use rand::{Rng, RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{KeyStyle, Keys, Topic};
-use crate::values::Values;
 use crate::workload::Workload;
 
 pub const FULL_SIZE: u32 = 40_000;
@@ -124,6 +123,15 @@ pub enum Campaign {
     Recipe,
     /// With the server's Election call
     Call,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Values {
+    /// Random bytes
+    Random,
+    /// Records like JSON, which differ in their id, address and zone
+    Json,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,21 +1,10 @@
 //! What an instance registers. Random bytes cannot be shortened; real records are much alike.
 
 use bytes::Bytes;
-use clap::ValueEnum;
-use serde::{Deserialize, Serialize};
 
 use crate::clock::Moment;
-use crate::fleet::Role;
+use crate::fleet::{Role, Values};
 use crate::keys;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Values {
-    /// Random bytes
-    Random,
-    /// Records like JSON, which differ in their id, address and zone
-    Json,
-}
 
 impl Values {
     /// Like every value of the drill, it begins with the time of its write.

@@ -4,7 +4,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `backend`, `reads`, `relay` | What the front end of an edge calls |
+//! | `backend`, `reads`, `relay`, `call` | What the front end of an edge calls |
 //! | `upstream` | An edge's thread: its link to its source |
 //! | `control`, `vitals` | Its pings and reports, and what it measures of itself |
 //! | `choice` | Which source to take |
@@ -12,6 +12,7 @@
 //! | `source` | On a full node, a thread for each edge |
 
 mod backend;
+mod call;
 mod choice;
 mod control;
 mod reads;

@@ -14,7 +14,7 @@ use tidewater_wire::{
 };
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::{relay, shared::Shared};
+use crate::{call::call, shared::Shared};
 
 /// A read waits this long for its range's keys, and is then passed on.
 const KEYS_PATIENCE: Duration = Duration::from_secs(1);
@@ -75,7 +75,7 @@ pub fn read_elsewhere<'a>(
         };
         let request = Bytes::from(request);
         let pass_on = async || {
-            let mut replies = relay::call(shared, method, &caller, request.clone());
+            let mut replies = call(shared, method, &caller, request.clone());
             replies.next().await.unwrap_or(Err(errors::TIMED_OUT))
         };
         let asked_at = tidewater_host::uptime();

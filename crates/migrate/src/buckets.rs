@@ -11,8 +11,11 @@
 //! Numbers are big-endian. Replaying `key` in order rebuilds the keys, and from the compaction
 //! point on it is also the history.
 
+use bytes::{Buf, Bytes};
 use prost::Message;
 use tidewater_wire::Revision;
+
+use crate::{Error, error::damaged};
 
 pub(crate) const KEYS: &str = "key";
 pub(crate) const META: &str = "meta";
@@ -45,4 +48,13 @@ pub(crate) fn deletion_key(revision: Revision, position: u64) -> [u8; 18] {
     key[..8].copy_from_slice(&revision.0.to_be_bytes());
     key[9..17].copy_from_slice(&position.to_be_bytes());
     key
+}
+
+/// The number that `bytes` starts with, or 0 for a setting that is not there.
+pub(crate) fn number(bytes: Option<Bytes>) -> Result<i64, Error> {
+    match bytes.map_or(Ok(0), |mut bytes| bytes.try_get_i64()) {
+        // Far beyond any real revision, and far enough from the end for arithmetic to be safe.
+        Ok(number @ 0..0x4000_0000_0000_0000) => Ok(number),
+        _ => Err(damaged("a revision is out of range")),
+    }
 }

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use prost::Message;
 use tidewater_node::{Founding, NodeConfig};
 use tidewater_state::{Beginning, Builder, Change, Inheritance, Unsettled};
@@ -22,9 +22,8 @@ use tidewater_wire::{ClusterId, LeaseId, Revision, operatorpb::MovedRules};
 use crate::{
     Error, Founded, METHOD,
     bolt::{Database, Entry},
-    buckets::{self, Lease},
+    buckets::{self, Lease, number},
     derive_number, epoch,
-    error::damaged,
     progress::{Meter, Progress, Stage},
     replay::{SEGMENT_BYTES, replay_keys, stored_bytes},
     sessions,
@@ -195,13 +194,4 @@ fn setting(database: &Database, bucket: &str, name: &str) -> Result<Option<Bytes
     Ok(entries
         .find(|entry| entry.key == name)
         .map(|entry| entry.value))
-}
-
-/// The number that `bytes` starts with, or 0 for a setting that is not there.
-pub(crate) fn number(bytes: Option<Bytes>) -> Result<i64, Error> {
-    match bytes.map_or(Ok(0), |mut bytes| bytes.try_get_i64()) {
-        // Far beyond any real revision, and far enough from the end for arithmetic to be safe.
-        Ok(number @ 0..0x4000_0000_0000_0000) => Ok(number),
-        _ => Err(damaged("a revision is out of range")),
-    }
 }

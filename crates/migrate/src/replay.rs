@@ -23,8 +23,8 @@ use tidewater_wire::{LeaseId, Revision, mvccpb::KeyValue};
 use crate::{
     Error,
     bolt::{Entries, Entry},
+    buckets::number,
     error::damaged,
-    import::number,
     progress::Meter,
 };
 

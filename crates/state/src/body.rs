@@ -3,14 +3,21 @@
 //! Small parts are bytes. A long list stays a list of records until the client has room for it,
 //! so a slow reader of gigabytes holds eight bytes a key.
 
-use std::{collections::VecDeque, iter, mem, slice, sync::Arc, vec};
+use std::{
+    collections::VecDeque,
+    iter, mem, slice,
+    sync::{Arc, Weak},
+    vec,
+};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::{DecodeError, Message};
 use tidewater_wire::frame::{field_len, open_field};
 
-use crate::{Record, State, list_cache::BlockRef, prefetch::ahead};
+use crate::{Record, State, prefetch::ahead};
 
+/// `RangeResponse.kvs`.
+pub(crate) const KVS: u32 = 2;
 const LONG_BLOCK_BYTES: usize = 64 << 10;
 /// The most that the numbers after a list take.
 const TRAILER_BYTES: usize = 16;
@@ -37,6 +44,24 @@ enum Piece {
     Records(RecordField, vec::IntoIter<Record>, Marks),
     /// With its length. Becomes one of the others when its turn comes.
     Cached(BlockRef, usize),
+}
+
+/// A cached list's block as a part of a reply that is being sent.
+///
+/// It does not keep the encoding alive. If the cache has dropped that by the time a slow client gets
+/// this far, the records are encoded again. So a long reply holds no more memory than an uncached one.
+#[derive(Clone, Debug)]
+pub(crate) struct BlockRef {
+    pub records: Arc<Vec<Record>>,
+    pub encoded: Weak<Bytes>,
+}
+
+impl BlockRef {
+    pub const FIELD: RecordField = RecordField::whole(KVS);
+
+    pub fn encoded(&self) -> Option<Bytes> {
+        self.encoded.upgrade().as_deref().cloned()
+    }
 }
 
 /// A [`sample`] of a list: how many records follow each chosen one, and the memory that it stands for.

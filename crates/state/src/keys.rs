@@ -1,5 +1,7 @@
 //! The live keys, and everything that is derived from them.
 
+use tidewater_wire::{LeaseId, Revision, pb};
+
 use crate::{
     Change, Record, Sweep, leased_keys::LeasedKeys, queue::KeyOwners, tenants::Usage, tree::Tree,
 };
@@ -103,4 +105,22 @@ pub(crate) fn head(key: &[u8]) -> u128 {
         padded[..key.len()].copy_from_slice(key);
         padded
     }))
+}
+
+/// The record that `put` makes at `revision`, in place of `old`.
+#[inline]
+pub(crate) fn next_version(
+    put: &pb::PutRequest,
+    old: Option<&Record>,
+    revision: Revision,
+) -> Record {
+    let value = old
+        .filter(|_| put.ignore_value)
+        .map_or(&put.value[..], Record::value);
+    let lease = old
+        .filter(|_| put.ignore_lease)
+        .map_or(LeaseId(put.lease), Record::lease);
+    let created = old.map_or(revision, Record::create_revision);
+    let version = old.map_or(0, Record::version) + 1;
+    Record::new(&put.key, value, created, revision, version, lease)
 }

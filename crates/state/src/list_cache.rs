@@ -13,7 +13,6 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tidewater_wire::KeyRange;
 
-pub(crate) use self::block::BlockRef;
 use self::block::{Block, Draft};
 use crate::{
     Body,

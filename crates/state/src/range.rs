@@ -21,15 +21,11 @@ use tidewater_wire::{
 pub use self::listing::{ListPage, Listing, UnreadPage};
 use self::rewind::Rewind;
 use crate::{
-    Body, Past, Record, Reply,
-    body::RecordField,
+    Body, Past, Record,
+    body::{KVS, RecordField},
     list_cache::Allowance,
-    reply::Content,
     tree::{Span, Tree},
 };
-
-/// `RangeResponse.kvs`.
-pub(crate) const KVS: u32 = 2;
 
 /// What a visit to history is reckoned at, in keys.
 const HISTORY_COST: usize = 4096;
@@ -49,6 +45,11 @@ impl Default for Budget {
             bytes: 64 << 10,
         }
     }
+}
+
+pub(crate) enum Read {
+    Done(Body),
+    Deferred(Box<DeferredRange>),
 }
 
 /// A read that is too slow to do under the lock.
@@ -79,7 +80,7 @@ pub(crate) fn read(
     current: Revision,
     request: &pb::RangeRequest,
     budget: &mut Budget,
-) -> Reply {
+) -> Read {
     let query = Query::from(request);
     let wanted = match request.revision {
         ..=0 => current,
@@ -88,7 +89,7 @@ pub(crate) fn read(
     if wanted == current
         && let Some(body) = query.read_live(keys, budget)
     {
-        return Reply::ready(current, body);
+        return Read::Done(body);
     }
     let deferred = DeferredRange {
         query,
@@ -96,10 +97,7 @@ pub(crate) fn read(
         current,
         wanted,
     };
-    Reply {
-        revision: current,
-        content: Content::Range(Box::new(deferred)),
-    }
+    Read::Deferred(Box::new(deferred))
 }
 
 /// As [`read`], but a plain list of the present comes from `cache` if it can.
@@ -109,7 +107,7 @@ pub(crate) fn read_through(
     current: Revision,
     request: &pb::RangeRequest,
     budget: &mut Budget,
-) -> Reply {
+) -> Read {
     if request.revision <= 0
         && !request.range_end.is_empty()
         && let query = Query::from(request)
@@ -119,7 +117,7 @@ pub(crate) fn read_through(
         if span.len() <= query.limit
             && let Some(body) = cache.list(keys, &query.range, span)
         {
-            return Reply::ready(current, body);
+            return Read::Done(body);
         }
     }
     read(keys, current, request, budget)

@@ -3,7 +3,10 @@
 use prost::Message;
 use tidewater_wire::{Revision, Status, errors, frame::field_len, pb};
 
-use crate::{Body, Granted, Past, range::DeferredRange};
+use crate::{
+    Body, Granted, Past,
+    range::{DeferredRange, Read},
+};
 
 /// `TxnResponse.responses`.
 const RESPONSES: u32 = 3;
@@ -42,6 +45,14 @@ impl Reply {
             revision,
             content: Content::Ready(body),
         }
+    }
+
+    pub(crate) fn of_read(revision: Revision, read: Read) -> Self {
+        let content = match read {
+            Read::Done(body) => Content::Ready(body),
+            Read::Deferred(range) => Content::Range(range),
+        };
+        Self { revision, content }
     }
 
     /// One that a full node has finished, for an edge. `succeeded` is that node's [`Reply::succeeded`].

@@ -270,7 +270,8 @@ impl State {
     pub fn range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<Reply, Status> {
         self.check_range(caller, request)?;
         let budget = &mut Budget::default();
-        Ok(range::read(&self.keys.tree, self.revision, request, budget))
+        let read = range::read(&self.keys.tree, self.revision, request, budget);
+        Ok(Reply::of_read(self.revision, read))
     }
 
     /// As [`State::range`], and quicker for a list that `cache` has seen.
@@ -281,13 +282,14 @@ impl State {
         request: &pb::RangeRequest,
     ) -> Result<Reply, Status> {
         self.check_range(caller, request)?;
-        Ok(range::read_through(
+        let read = range::read_through(
             &mut cache.allowance(),
             &self.keys.tree,
             self.revision,
             request,
             &mut Budget::default(),
-        ))
+        );
+        Ok(Reply::of_read(self.revision, read))
     }
 
     /// The same, but past the revisions that an import skipped, if compaction has left none before

@@ -138,9 +138,9 @@ impl State {
     ) -> Result<Reply, Status> {
         let responses = plan.steps.iter().map(|step| match step {
             Step::Range(request) => {
-                let reply =
+                let read =
                     range::read_through(cache, &self.keys.tree, self.revision, request, budget);
-                Ok((ResponseKind::Range, reply))
+                Ok((ResponseKind::Range, Reply::of_read(self.revision, read)))
             }
             Step::Txn(nested) => Ok((ResponseKind::Txn, self.read_plan(nested, cache, budget)?)),
             Step::Put(_) | Step::Delete(_) => Err(Status::new(

@@ -2,12 +2,13 @@
 
 use std::collections::HashSet;
 
-use tidewater_wire::{KeyRange, LeaseId, Revision, pb};
+use tidewater_wire::{KeyRange, Revision, pb};
 
 use crate::{
     Body, Cause, Change, Record, Reply, State, Sweep,
     body::RecordField,
-    parallel::PutQueue,
+    keys::next_version,
+    parallel::put_queue::PutQueue,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
     tree::Tree,
@@ -39,24 +40,6 @@ pub(crate) struct Output<'a> {
     pub sweep: &'a mut Option<Sweep>,
     /// If given, it takes the request's puts, which are then its only writes.
     pub queue: Option<&'a mut PutQueue>,
-}
-
-/// The record that `put` makes at `revision`, in place of `old`.
-#[inline]
-pub(crate) fn next_version(
-    put: &pb::PutRequest,
-    old: Option<&Record>,
-    revision: Revision,
-) -> Record {
-    let value = old
-        .filter(|_| put.ignore_value)
-        .map_or(&put.value[..], Record::value);
-    let lease = old
-        .filter(|_| put.ignore_lease)
-        .map_or(LeaseId(put.lease), Record::lease);
-    let created = old.map_or(revision, Record::create_revision);
-    let version = old.map_or(0, Record::version) + 1;
-    Record::new(&put.key, value, created, revision, version, lease)
 }
 
 impl<'a> Writer<'a> {
@@ -139,9 +122,11 @@ impl<'a> Writer<'a> {
                         Some((keys, shown)) if request.revision > 0 => (keys, *shown),
                         _ => (&self.state.keys.tree, self.state.revision),
                     };
-                    let mut reply = range::read(keys, shown, request, &mut self.budget);
-                    reply.revision = self.state.revision;
-                    (ResponseKind::Range, reply)
+                    let read = range::read(keys, shown, request, &mut self.budget);
+                    (
+                        ResponseKind::Range,
+                        Reply::of_read(self.state.revision, read),
+                    )
                 }
                 Step::Put(put) => (ResponseKind::Put, self.put(put)),
                 Step::Delete(delete) => (ResponseKind::DeleteRange, self.delete(delete)),

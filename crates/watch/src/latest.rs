@@ -11,7 +11,7 @@ use tidewater_state::{
 };
 use tidewater_wire::Revision;
 
-use crate::{large_records::LARGE_RECORD_BYTES, output::encode_event, spec::Options};
+use crate::{event::encode_event, large_records::LARGE_RECORD_BYTES, spec::Options};
 
 #[derive(Debug, Default)]
 pub(crate) struct Latest {

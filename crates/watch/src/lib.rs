@@ -23,6 +23,7 @@
 //! Each front-end thread has a hub of its own, and shares only its [`WatchedRanges`].
 
 mod audiences;
+mod event;
 mod groups;
 mod hub;
 mod index;

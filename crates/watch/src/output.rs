@@ -15,25 +15,26 @@ use tidewater_state::{Change, Record};
 use tidewater_wire::{
     Revision,
     frame::{self, field_len, open_field},
-    mvccpb::event::EventType,
     pb,
 };
 
-use crate::{LongRevision, large_records::LARGE_RECORD_BYTES, latest::Encoded, spec::Options};
+use crate::{
+    LongRevision,
+    event::{EVENTS, KV, PREV_KV, encode_event, encode_record, event_len, open_event, wanted_prev},
+    large_records::LARGE_RECORD_BYTES,
+    latest::Encoded,
+    spec::Options,
+};
 
 /// The id on a reply that concerns no single watch.
 pub(crate) const NO_WATCH: i64 = -1;
 
-// Field numbers of `WatchResponse`, of its header and of `Event`.
+// Field numbers of `WatchResponse` and of its header.
 const HEADER: u32 = 1;
 const REVISION: u32 = 3;
 const WATCH_ID: u32 = 2;
 const CREATED: u32 = 3;
 const FRAGMENT: u32 = 7;
-const EVENTS: u32 = 11;
-const TYPE: u32 = 1;
-const KV: u32 = 2;
-const PREV_KV: u32 = 3;
 
 /// A revision, an id and a flag, with their keys.
 const NUMBERS_BYTES: usize = 11 + 11 + 2;
@@ -442,38 +443,6 @@ fn without_revision(header: pb::ResponseHeader) -> Vec<u8> {
         ..header
     }
     .encode_to_vec()
-}
-
-fn open_event(change: &Change, options: Options, out: &mut impl BufMut) {
-    open_field(EVENTS, event_len(change, options), out);
-    if change.record.is_tombstone() {
-        encoding::int32::encode(TYPE, &(EventType::Delete as i32), out);
-    }
-}
-
-pub(crate) fn encode_event(change: &Change, options: Options, out: &mut impl BufMut) {
-    open_event(change, options, out);
-    encode_record(KV, &change.record, out);
-    if let Some(prev) = wanted_prev(change, options) {
-        encode_record(PREV_KV, prev, out);
-    }
-}
-
-fn encode_record(field: u32, record: &Record, out: &mut impl BufMut) {
-    open_field(field, record.wire().len(), out);
-    out.put_slice(record.wire());
-}
-
-pub(crate) fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
-    let wanted = options.prev_kv && change.record.mod_revision() > options.compacted;
-    change.prev.as_ref().filter(|_| wanted)
-}
-
-/// The encoded size of one `Event`.
-pub(crate) fn event_len(change: &Change, options: Options) -> usize {
-    let kind = if change.record.is_tombstone() { 2 } else { 0 };
-    let prev = wanted_prev(change, options).map_or(0, |prev| field_len(PREV_KV, prev.wire_len()));
-    kind + field_len(KV, change.record.wire().len()) + prev
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@
 )]
 
 mod algorithm;
+mod authorities;
 mod certificate;
 mod constraints;
 mod der;
@@ -21,15 +22,17 @@ mod extensions;
 mod handshake;
 mod key;
 mod names;
+mod options;
 mod path;
 mod policy;
 mod vouching;
 
 use std::{fmt, sync::Arc};
 
+pub use authorities::Authorities;
 pub use certificate::{Certificate, Outline};
 pub use handshake::{certified_key, check_key_pair, provider, signature_schemes};
-pub use path::{Authorities, Side, VerifyOptions};
+pub use options::{Side, VerifyOptions};
 use rustls::{CertificateError, OtherError};
 
 /// Why a certificate is refused, where rustls has no error of its own for the reason.

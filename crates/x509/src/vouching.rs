@@ -3,9 +3,7 @@
 
 use rustls::CertificateError;
 
-use crate::{
-    Authorities, Certificate, VerifyOptions, algorithm::usual_spelling, path::sort_by_key_id,
-};
+use crate::{Authorities, Certificate, VerifyOptions, algorithm::usual_spelling};
 
 /// The most certificates of a chain that may name a known issuer, and have no such issuer's signature.
 const MAX_FORGERIES: usize = 12;
@@ -77,4 +75,13 @@ pub(crate) fn check_signature(
     let algorithms = (options.algorithms.iter())
         .filter(|algorithm| *algorithm.signature_alg_id() == *signed_with);
     (issuer.key).verify(algorithms, child.signed, child.signature.as_bytes())
+}
+
+/// Key identifiers only set the order: first those that match, then those where one is missing.
+pub(crate) fn sort_by_key_id(issuers: &mut [&Certificate<'_>], wanted: &[u8]) {
+    issuers.sort_by_key(|issuer| match issuer.extensions.subject_key_id {
+        id if id == wanted => 0,
+        id if id.is_empty() || wanted.is_empty() => 1,
+        _ => 2,
+    });
 }

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use tidewater_wire::{NodeId, Revision, Term};
 
 use super::Core;
+use crate::flow::Cue;
 use crate::proto::{Body, Check, Content, Forward, Load, Run};
 use crate::timing::LINK_BLOCKED_AFTER;
-use crate::voter::beat::Cue;
 use crate::{Event, Fate, Gathering, MemberChange, Output, Overloaded, Seq, Urgency};
 
 /// The first format whose nodes all know a hail.

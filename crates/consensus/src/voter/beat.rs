@@ -85,25 +85,6 @@ impl Trips {
     }
 }
 
-/// The beat, as one kind of round is to follow it in one poll.
-#[derive(Clone, Copy, Default)]
-pub struct Cue {
-    pub beat: Duration,
-    /// The node sends something in this poll anyway, so the round would share its wake-up or its packets.
-    pub has_company: bool,
-}
-
-impl Cue {
-    pub fn is_on(self) -> bool {
-        !self.beat.is_zero()
-    }
-
-    /// The least gap after the last round. A round goes a little early for company, or waits a little for it.
-    pub fn gap(self) -> Duration {
-        self.beat * if self.has_company { 2 } else { 4 } / 3
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

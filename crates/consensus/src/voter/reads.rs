@@ -20,9 +20,8 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 pub use self::riders::Riders;
 use self::witnesses::FollowerReads;
 pub use self::witnesses::Witnessing;
-use super::beat::Cue;
 use crate::context::Context;
-use crate::flow::{FULL_ROUND_READS, Pacer, ROUND_PATIENCE};
+use crate::flow::{Cue, FULL_ROUND_READS, Pacer, ROUND_PATIENCE};
 use crate::proto::{Body, Read};
 use crate::{Output, Ticket};
 

@@ -12,12 +12,12 @@ use std::time::Duration;
 use prost::Message as _;
 use tidewater_wire::{NodeId, Term};
 
-use super::beat::{Cue, FULL_BEAT_BYTES};
+use super::beat::FULL_BEAT_BYTES;
 use crate::batches::Pending;
 use crate::clock::LeaderClock;
 use crate::context::Context;
 use crate::feed::MAX_HOPS;
-use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
+use crate::flow::{Cue, FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
 use crate::health::WAITING_REPORT_GAP;
 use crate::proto::{Body, Check, Forward, Load, Run};
 use crate::{Limits, Origin};

@@ -10,17 +10,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::TempDir;
 
 use crate::{
     options::Options,
     protocol::{self, Call, Response, VoterStatus},
+    threads::POLL,
     voter::{CONFIG_VARIABLE, VoterConfig},
 };
-
-/// The gap between looks at a condition that is awaited.
-pub const POLL: Duration = Duration::from_millis(20);
 
 pub struct Cluster {
     pub voters: Vec<VoterProcess>,
@@ -167,13 +165,6 @@ impl Drop for VoterProcess {
     fn drop(&mut self) {
         self.kill();
     }
-}
-
-/// Keeps the calling thread, and the threads that it starts, on `cores`.
-pub fn pin_thread(cores: &[usize]) -> Result<()> {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    Ok(sched_setaffinity(None, &set)?)
 }
 
 /// Each voter's cores, and then the player's. With too few for one each, all share them all.

@@ -20,7 +20,7 @@ const PROBE_LEAD_US: u64 = 50_000;
 const LOOKUPS_PER_STEP: usize = 256;
 
 pub fn spawn(node: Node, leases: Vec<DeadLease>, findings: Arc<Mutex<Expiry>>) -> io::Result<()> {
-    let runtime = crate::voter::runtime()?;
+    let runtime = crate::threads::runtime()?;
     let watch = move || {
         // A follower that has yet to apply a grant would seem to have ended that lease.
         while runtime.block_on(node.confirm()).is_err() {

@@ -18,6 +18,7 @@ mod cluster;
 mod edge;
 mod expiry_watch;
 mod fleet;
+mod interrupts;
 mod link;
 mod options;
 mod protocol;
@@ -27,6 +28,7 @@ mod setup;
 mod tenants;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod usage;
 mod voter;
 mod worker;
@@ -42,7 +44,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 fn main() -> ExitCode {
     voter::serve_if_child();
     let options = options::Options::parse();
-    match run::catch_interrupts().and_then(|()| run::play(&options, &[])) {
+    match interrupts::catch_interrupts().and_then(|()| run::play(&options, &[])) {
         Ok(outcome) => {
             let failures = checks::judge(&outcome.evidence);
             report::print(&report::summarize(&options, &outcome, &failures));

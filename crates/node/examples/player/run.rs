@@ -1,29 +1,24 @@
 //! Directs a run: fill the cluster, start a fleet, blip, inject the fault, and gather the evidence.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    thread,
-    time::Duration,
-};
+use std::{sync::atomic::Ordering::Relaxed, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_host::uptime;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     checks::{Elections, Evidence},
-    cluster::{Cluster, POLL, VoterProcess, pin_thread},
+    cluster::{Cluster, VoterProcess},
     fleet::{Record, Shared},
+    interrupts::ensure_not_interrupted,
     options::Options,
     protocol::{Call, DeadLeases, Listing, VoterStatus},
     setup,
+    threads::{POLL, pin_thread},
     usage::Usage,
     worker::{WORKER_THREAD, Worker},
     workload::Workload,
 };
-
-static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 pub struct Outcome {
     pub evidence: Evidence,
@@ -41,24 +36,6 @@ pub struct Figures {
     pub replay_s: Option<f64>,
     #[serde(flatten)]
     pub usage: Usage,
-}
-
-/// Lets SIGINT and SIGTERM end the run in order, so that it leaves no gigabytes of data behind.
-pub fn catch_interrupts() -> Result<()> {
-    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-        let runtime = crate::voter::runtime()?;
-        let mut signals = runtime.block_on(async { signal(kind) })?;
-        thread::spawn(move || {
-            runtime.block_on(signals.recv());
-            INTERRUPTED.store(true, Relaxed);
-        });
-    }
-    Ok(())
-}
-
-pub fn ensure_not_interrupted() -> Result<()> {
-    ensure!(!INTERRUPTED.load(Relaxed), "interrupted");
-    Ok(())
 }
 
 /// `child_args` are the arguments with which this program is run again as a voter.

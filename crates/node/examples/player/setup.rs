@@ -36,7 +36,7 @@ pub fn prepare(voter: &mut VoterProcess, workload: &mut Workload) -> Result<()> 
         BATCH_BYTES.div_ceil(options.data_value_bytes + 256),
     );
     for first in (0..keys).step_by(batch as usize) {
-        crate::run::ensure_not_interrupted()?;
+        crate::interrupts::ensure_not_interrupted()?;
         write(
             voter,
             (first..keys.min(first + batch)).map(|key| workload.initial_put(key)),

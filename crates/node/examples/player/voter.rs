@@ -20,11 +20,12 @@ use tidewater_wire::{KeyRange, Status, errors, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
-    cluster, expiry_watch,
+    expiry_watch,
     protocol::{
         Answer, Call, Expiry, Listing, Position, Request, Response, StoredKey, VoterStatus,
         pop_frame, push_frame,
     },
+    threads::{POLL, pin_thread, runtime},
     workload::{DATA_PREFIX, KEYS, digest},
 };
 
@@ -59,15 +60,9 @@ pub fn serve_if_child() {
     process::exit(1);
 }
 
-pub fn runtime() -> io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()
-}
-
 fn serve(config: &str) -> Result<()> {
     let config: VoterConfig = serde_json::from_str(config)?;
-    cluster::pin_thread(&config.cores)?;
+    pin_thread(&config.cores)?;
     let member = |number: usize| {
         (
             format!("voter{number}"),
@@ -160,7 +155,7 @@ impl Voter {
                     }
                     Call::List(()) => {
                         while self.node.confirm().await.is_err() || self.node.is_loading() {
-                            tokio::time::sleep(cluster::POLL).await;
+                            tokio::time::sleep(POLL).await;
                         }
                         let snapshot = self.node.state().clone();
                         response.listing = Some(list(&snapshot));

@@ -1,15 +1,12 @@
 //! A run of a cached list's records, with their encoding.
 
-use std::{
-    iter,
-    sync::{Arc, Weak},
-};
+use std::{iter, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
 use prost::Message;
 use tidewater_wire::pb;
 
-use crate::{Body, Record, body::RecordField, range::KVS};
+use crate::{Body, Record, body::BlockRef};
 
 /// A block that grows past this is split. It is what the server puts in one socket write.
 const MAX_BLOCK_BYTES: usize = 128 << 10;
@@ -27,16 +24,6 @@ pub(super) struct Block {
     encoded: Arc<Bytes>,
 }
 
-/// A block as a part of a reply that is being sent.
-///
-/// It does not keep the encoding alive. If the cache has dropped that by the time a slow client gets
-/// this far, the records are encoded again. So a long reply holds no more memory than an uncached one.
-#[derive(Clone, Debug)]
-pub(crate) struct BlockRef {
-    pub records: Arc<Vec<Record>>,
-    encoded: Weak<Bytes>,
-}
-
 /// The records that are to replace a block, before they are encoded.
 pub(super) struct Draft {
     entries: Vec<Entry>,
@@ -49,14 +36,6 @@ struct Entry {
     len: usize,
     /// Where the earlier block has this record's encoding, if it does.
     offset: Option<usize>,
-}
-
-impl BlockRef {
-    pub const FIELD: RecordField = RecordField::whole(KVS);
-
-    pub fn encoded(&self) -> Option<Bytes> {
-        self.encoded.upgrade().as_deref().cloned()
-    }
 }
 
 impl Block {

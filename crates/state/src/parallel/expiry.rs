@@ -7,7 +7,10 @@
 
 use tidewater_wire::{LeaseId, Revision};
 
-use super::{Expired, Job, Pool};
+use super::{
+    Expired,
+    pool::{Job, Pool},
+};
 use crate::{
     Cause, Change, Record, State, Sweep,
     expiry::is_large,

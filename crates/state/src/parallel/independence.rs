@@ -21,7 +21,7 @@ use tidewater_wire::{
     pb::{self, request_op::Request},
 };
 
-use super::PutQueue;
+use super::put_queue::PutQueue;
 use crate::{
     Caller, Command, Op, Reply, State, Terms, keys::cost, lookahead::leases_named,
     state::LEASE_BYTES, validate::requests, write::Output,

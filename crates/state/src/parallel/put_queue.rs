@@ -4,13 +4,12 @@ use foldhash::{HashMap, HashSet};
 use tidewater_wire::{LeaseId, Revision, pb};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{BatchSizes, Pool};
+use super::pool::{BatchSizes, Pool};
 use crate::{
     Caller, Change,
-    keys::{Keyspace, cost},
+    keys::{Keyspace, cost, next_version},
     prefetch::{ahead, prefetch},
     tree::{Edit, Part, Routed},
-    write::next_version,
 };
 
 /// A job asks for this much of each value ahead of its use. The processor finds the rest by itself.

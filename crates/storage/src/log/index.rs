@@ -7,7 +7,6 @@ use tidewater_wire::{LogIndex, Term};
 use super::{
     Position,
     frame::{Frame, SegmentId, Summary},
-    tail::Older,
 };
 use crate::files::Extent;
 
@@ -21,6 +20,20 @@ pub(super) struct Span {
     pub padded_len: u64,
     /// The size of every frame before this one. It wraps, since older frames can be added later.
     bytes_before: u64,
+}
+
+/// The segments before the indexed ones that may hold live entries.
+#[derive(Default)]
+pub(super) struct Older {
+    /// Oldest first.
+    pub segments: VecDeque<u64>,
+    /// The number of the frame that follows them.
+    pub next_frame: u64,
+    /// An estimate, until they are read.
+    pub bytes_per_entry: u64,
+    /// The base from which the oldest is not needed, once that has been looked up.
+    pub oldest_goes_at: Option<LogIndex>,
+    pub is_damaged: bool,
 }
 
 /// Takes 56 bytes for each sync since the last trim.

@@ -19,6 +19,7 @@ use tidewater_wire::LogIndex;
 use super::{
     Log, LogOptions, LogReader, Position,
     frame::{FIRST_FRAME_OFFSET, Frame, Header, SegmentId},
+    index::Older,
     recovery::Survey,
 };
 use crate::{
@@ -26,20 +27,6 @@ use crate::{
     error::{Result, StorageError},
     files::{self, Extent, PAGE_BYTES},
 };
-
-/// The segments before the indexed ones that may hold live entries.
-#[derive(Default)]
-pub(super) struct Older {
-    /// Oldest first.
-    pub segments: VecDeque<u64>,
-    /// The number of the frame that follows them.
-    pub next_frame: u64,
-    /// An estimate, until they are read.
-    pub bytes_per_entry: u64,
-    /// The base from which the oldest is not needed, once that has been looked up.
-    oldest_goes_at: Option<LogIndex>,
-    is_damaged: bool,
-}
 
 /// How a segment begins.
 enum Opening {

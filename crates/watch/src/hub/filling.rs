@@ -7,8 +7,9 @@ use tidewater_wire::{Revision, planted::Bug};
 use super::{Hub, Position, StreamId};
 use crate::{
     LongRevision, Output, Selection,
+    event::{event_len, wanted_prev},
     latest::Latest,
-    output::{NO_WATCH, event_len, wanted_prev},
+    output::NO_WATCH,
     spec::Options,
 };
 

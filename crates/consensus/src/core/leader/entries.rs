@@ -5,11 +5,11 @@ use std::time::Duration;
 use prost::Message as _;
 
 use crate::clock::Hold;
-use crate::flow::FULL_ROUND_BYTES;
+use crate::flow::{Cue, FULL_ROUND_BYTES};
 use crate::health::{LeaseHold, Report};
 use crate::log::weight;
 use crate::proto::{Batch, Content, EntryBody};
-use crate::voter::beat::{Cue, FULL_BEAT_BYTES};
+use crate::voter::beat::FULL_BEAT_BYTES;
 use crate::{Core, Event, Membership};
 
 /// How often an idle leader moves the lease clock, which is how late an expiry can be.

@@ -2,10 +2,10 @@
 
 use tidewater_wire::NodeId;
 
+use crate::flow::Cue;
 use crate::log::weight;
 use crate::proto::Body;
 use crate::raft::{Kind, Message, Progress};
-use crate::voter::beat::Cue;
 use crate::{Core, Event};
 
 /// Appends to one follower that are not yet acknowledged, however small.

@@ -12,8 +12,9 @@ use quick_cache::{
     sync::{Cache, DefaultLifecycle},
 };
 use tidewater_state::Record;
+use tidewater_wire::Revision;
 
-use super::{Segment, footer::Footer, read::Marks, read_around::ReadAround};
+use super::{Segment, footer::Footer, read_around::ReadAround};
 use crate::{Disk, DiskFile, error::Result, files::Extent};
 
 const MAX_OPEN_FILES: u64 = 128;
@@ -23,6 +24,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 /// A segment's serial, and an offset in it. Serials are never reused, so nothing goes stale.
 type Key = (u64, u64);
+
+/// The revision of the item at an offset. The first mark is at the first change.
+pub(super) type Marks = [(Revision, u64)];
 
 /// A decoded item: its record, and where the one that it replaced is.
 pub(super) type CachedItem = (Record, Option<Extent>);

@@ -9,7 +9,11 @@ use tidewater_state::{Change, Record};
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{
-    FORMAT, Segment, Shelf, buffered::Buffered, cache::CachedItem, footer::Footer, item::Item,
+    FORMAT, Segment, Shelf,
+    buffered::Buffered,
+    cache::{CachedItem, Marks},
+    footer::Footer,
+    item::Item,
 };
 use crate::{
     DiskFile,
@@ -26,9 +30,6 @@ const MAX_READ_BYTES: u64 = 1 << 20;
 // Efforts, in the pager's unit.
 const PROBE_EFFORT: usize = 400;
 const SCANNED_ITEM_EFFORT: usize = 4;
-
-/// The revision of the item at an offset. The first mark is at the first change.
-pub(super) type Marks = [(Revision, u64)];
 
 /// One call's use of one segment. It opens the file only if the caches fall short.
 pub(in crate::history) struct SegmentReader<'a> {

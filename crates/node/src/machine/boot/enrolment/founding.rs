@@ -17,7 +17,7 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{ClusterId, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Enrolment, Goal, Heard, Step, Tenure, init::NOT_INITIALISED};
+use super::{Enrolment, Goal, Heard, NOT_INITIALISED, Step, Tenure};
 use crate::{
     Fatal, NodeConfig, StartError,
     machine::{

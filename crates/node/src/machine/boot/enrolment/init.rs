@@ -17,11 +17,6 @@ use crate::{
 
 const MARKER: &str = "may-found";
 
-pub(super) const NOT_INITIALISED: &str = "this node is empty, and has found no cluster that has it \
-    as a member. If it is one, mount its data folder, let its peers reach it, or add one of them to \
-    --initial-cluster. To found a new cluster instead, stop it and run `tidewater init` once, with the \
-    same flags";
-
 impl Enrolment {
     /// Makes a node that lacks the operator's word a founder, once one with its flags has data.
     pub(super) fn follow_restored_founder(

@@ -34,6 +34,11 @@ use crate::{
     },
 };
 
+const NOT_INITIALISED: &str = "this node is empty, and has found no cluster that has it \
+    as a member. If it is one, mount its data folder, let its peers reach it, or add one of them to \
+    --initial-cluster. To found a new cluster instead, stop it and run `tidewater init` once, with the \
+    same flags";
+
 /// A node that is finding its place. Until it has, it must answer peers with its description.
 pub struct Enrolment {
     disks: Disks,
@@ -351,8 +356,8 @@ impl Enrolment {
         }
         if self.needs_init {
             return Ok(match contacts.is_empty() {
-                true => Step::Unanswered(StartError::Config(init::NOT_INITIALISED.into())),
-                false => Step::Waiting(init::NOT_INITIALISED.into()),
+                true => Step::Unanswered(StartError::Config(NOT_INITIALISED.into())),
+                false => Step::Waiting(NOT_INITIALISED.into()),
             });
         }
         let loss = "the identity file is damaged or missing";
