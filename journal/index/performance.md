@@ -21,6 +21,7 @@ Written by `scripts/index-journal.py`.
 | [What existing stores do, and what we do differently](../prior-art.md) | Counts the load of a blip, and compares existing stores against it | current |
 | [Many small machines on one large one](../saturation-benchmark.md) | One machine shows the burst and the silent voters that only separate machines had shown | current |
 | [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed. The restart with one window and edges have later runs | superseded |
+| [Why the last starts of 400,000 are last](../slowest-edges.md) | The slowest edges lose a core or more to their hosts, and answer two to three times as late. As many of the clients' machines are as starved, and the runs cannot tell the two apart. Nothing was changed | current |
 | [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
 | [400,000 instances on edges](../tenfold-on-edges.md) | 400,000 have got through a failover on 60 edges of 4 cores, with the p99 missed. They lose some sessions, or do not finish starting, where the hosts withhold a quarter of the CPU or more | current |
 | [400,000 instances, through a failover](../tenfold.md) | 0.4.0 lost sessions at 400,000 behind tiers of replicas. Edges have since carried them | superseded |

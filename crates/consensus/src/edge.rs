@@ -41,6 +41,8 @@ pub struct EdgeMonitor {
 pub struct EdgeSigns {
     /// The node that now feeds it.
     pub source: Option<NodeId>,
+    /// How long ago it heard from any node that could, if it knows of one.
+    pub unheard_for: Option<Duration>,
     /// How long ago it asked for its last confirmed read, if it has had one.
     pub staleness: Option<Duration>,
     /// How long its reads take to be confirmed, apart from its source's own lag.
@@ -109,9 +111,12 @@ impl EdgeMonitor {
         self.is_current = staleness < timing.health.current_for
             && timing.health.lets_replica_serve(staleness, lapsed_for);
         self.current_at = self.is_current.then_some(now).or(self.current_at);
+        // One that is only between sources is stale through the last one's fault.
+        let silence = timing.replica.source_silent_after;
         self.is_lost = self.current_at.is_some()
             && signs.source.is_none()
-            && staleness >= timing.replica.source_silent_after + timing.health.read_probe_gap;
+            && signs.unheard_for.is_none_or(|it| it >= silence)
+            && staleness >= silence + timing.health.read_probe_gap;
 
         if callers_now >= self.next_beat {
             let heartbeat = self.cx.config.heartbeat;
@@ -203,5 +208,35 @@ impl EdgeMonitor {
         if let Some(topology) = (advice.topology).filter(|it| self.gossip.is_news(&self.cx, it)) {
             (self.gossip).adopt(&self.cx, topology, &mut self.lag, &mut self.grants);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Shedding;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Whom an edge sends away as it gives up a source that has been silent for 1.5 s.
+    fn shedding_between_sources(unheard_for: Option<Duration>) -> Shedding {
+        let mut monitor = EdgeMonitor::new(Profile::default(), 100 * MS, 1000 * MS, Duration::ZERO);
+        for beat in 0..=15 {
+            let signs = EdgeSigns {
+                source: (beat < 15).then_some(NodeId(0)),
+                unheard_for,
+                staleness: Some(beat * 100 * MS),
+                ..EdgeSigns::default()
+            };
+            monitor.observe(beat * 100 * MS, signs);
+        }
+        monitor.health().shedding()
+    }
+
+    #[test]
+    fn an_edge_sends_starts_away_only_once_it_has_lost_every_source() {
+        assert_eq!(shedding_between_sources(Some(100 * MS)), Shedding::Nobody);
+        assert_eq!(shedding_between_sources(Some(1500 * MS)), Shedding::Starts);
+        assert_eq!(shedding_between_sources(None), Shedding::Starts);
     }
 }

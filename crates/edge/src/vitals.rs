@@ -97,8 +97,10 @@ impl Shared {
         let (vitals, standing) = (&self.vitals, *self.standing.lock());
         let oldest = vitals.renewals.lock().values().next().copied();
         let round_trip = vitals.trips.lock().own;
+        let unheard_for = vitals.prospects.lock().unheard_for(uptime());
         let signs = EdgeSigns {
             source: vitals.source.borrow().map(|place| NodeId(place as u64)),
+            unheard_for,
             staleness: (self.complete_at.load(Relaxed) > 0).then(|| self.staleness()),
             round_trip,
             backlog: vitals.backlog(),

@@ -6,6 +6,7 @@ Written by `scripts/index-journal.py`.
 |---|---|---|
 | [A cut-off replica took new clients for 3 s](cut-off-replica-took-clients.md) | A replica is out of reach once no read has been confirmed for 0.7 s, and its source has not answered or is out of reach too | current |
 | [A replica nine hops down was ready and could not write](deep-replica.md) | A source that is already eight tiers down counts as failed, as one in a loop does, and is not moved to | current |
+| [An edge that was between two sources sent clients away](edge-between-sources-shed.md) | An edge is out of reach only while its control links bring no word from a source that serves | current |
 | [An edge lost its waiters with its source, and left undelivered grants behind](edge-lost-its-waiters.md) | A waiting Lock or Campaign call resumes on the next source, and the source withdraws a grant that the edge says it cannot deliver | current |
 | [An edge's count of reads could overflow in its source's consensus thread](edge-overflowed-a-count-of-reads.md) | The source caps the count. Only builds with overflow checks stopped | current |
 | [A guest on a slow path was never moved while the followers had queues](guest-on-a-slow-path.md) | A follower takes a replica that has kept asking | current |

@@ -88,6 +88,8 @@ pub struct Prospects {
 #[derive(Clone, Default)]
 struct Known {
     prospect: Prospect,
+    /// By each of those clocks.
+    callers_heard_at: Duration,
     heard_at: Duration,
     lag: Duration,
     worst: Duration,
@@ -125,12 +127,18 @@ impl Prospects {
         known.lag = known.lag.mul_f64(old) + lag.mul_f64(1.0 - old);
         let remembered = known.worst.min(WORST_REMEMBERED);
         known.worst = known.lag.max(remembered.mul_f64(kept(REMEMBERED_FOR)));
-        known.prospect = prospect;
+        (known.prospect, known.callers_heard_at) = (prospect, callers_now);
     }
 
     pub fn lose(&mut self, place: usize) {
         let known = &mut self.known[place];
         (known.prospect, known.has_served) = (Prospect::default(), false);
+    }
+
+    /// How long ago any source that serves was heard.
+    pub fn unheard_for(&self, callers_now: Duration) -> Option<Duration> {
+        let serving = self.known.iter().filter(|it| it.prospect.is_serving);
+        (serving.map(|it| callers_now.saturating_sub(it.callers_heard_at))).min()
     }
 
     /// A source's lag now, and its worst of late.
