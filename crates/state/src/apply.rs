@@ -11,8 +11,9 @@ use crate::{
     AuthOp, Body, Caller, Cause, Change, Command, Effort, GRANT_LAPSED, MAX_TTL, Op, Reply, Rules,
     State, Sweep, Terms,
     deletions::Deletions,
+    requests::{requests, require},
     tree::Tree,
-    validate::{alarm_of, has_condition, requests, require},
+    validate::{alarm_of, has_condition},
     write::{Output, Writer},
 };
 

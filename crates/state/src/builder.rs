@@ -7,10 +7,10 @@ use tidewater_wire::{LeaseId, Revision, authpb};
 use crate::{
     Auth, Change, MIN_TTL, Record, Rules, State,
     auth::AuthSettings,
+    costs::SESSION_TTL,
     lease::millis_up,
     queue::EmptyCandidates,
     queues::parse_lease,
-    quota::SESSION_TTL,
     tenants::{Grantees, Owners},
 };
 

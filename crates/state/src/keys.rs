@@ -3,11 +3,9 @@
 use tidewater_wire::{LeaseId, Revision, pb};
 
 use crate::{
-    Change, Record, Sweep, leased_keys::LeasedKeys, queue::KeyOwners, tenants::Usage, tree::Tree,
+    Change, Record, Sweep, costs::cost, leased_keys::LeasedKeys, queue::KeyOwners, tenants::Usage,
+    tree::Tree,
 };
-
-/// What a key costs against the quota beyond its own bytes and its value's.
-const RECORD_OVERHEAD_BYTES: u64 = 64;
 
 /// All that a write to a key changes, apart from the store's revision.
 #[derive(Clone, Default)]
@@ -89,22 +87,6 @@ impl Totals {
         self.bytes -= cost(record.key(), record.value_len());
         self.digest = self.digest.wrapping_sub(record.digest());
     }
-}
-
-/// What a key and its value count against the quota.
-pub(crate) fn cost(key: &[u8], value_len: usize) -> u64 {
-    (key.len() + value_len) as u64 + RECORD_OVERHEAD_BYTES
-}
-
-/// The first 16 bytes of a key as a number, which settles most comparisons without `memcmp`.
-/// Padding with zeros can make unequal keys tie, but never reverses their order.
-#[inline]
-pub(crate) fn head(key: &[u8]) -> u128 {
-    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; 16];
-        padded[..key.len()].copy_from_slice(key);
-        padded
-    }))
 }
 
 /// The record that `put` makes at `revision`, in place of `old`.

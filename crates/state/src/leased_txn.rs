@@ -19,7 +19,7 @@ use tidewater_wire::{
 use crate::{
     Caller, Reply, State, Terms,
     repeats::{Repeat, join_of},
-    validate::require,
+    requests::require,
     write::Output,
 };
 

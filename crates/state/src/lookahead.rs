@@ -7,7 +7,7 @@ use tidewater_wire::{
     pb::{self, request_op::Request},
 };
 
-use crate::{Command, Op, State, tree::BATCH_KEYS, validate::requests};
+use crate::{Command, Op, State, requests::requests, tree::BATCH_KEYS};
 
 /// More would push the first ones out of the cache again.
 const MAX_RENEWALS: usize = 1024;

@@ -17,8 +17,8 @@ use tidewater_wire::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Change, MAX_TTL, MIN_TTL, Op, Record, Rules, State, Terms, queue::EmptyCandidates,
-    quota::SESSION_TTL, validate::require,
+    Change, MAX_TTL, MIN_TTL, Op, Record, Rules, State, Terms, costs::SESSION_TTL,
+    queue::EmptyCandidates, requests::require,
 };
 
 /// What [`State::renew`] gives while etcd decides when leases end. The holder must ask again.

@@ -28,7 +28,7 @@ pub trait Past {
     /// Fills these stubs, blocking on the disk. A failure must not look like a refusal, since the
     /// request may have written already.
     fn load(&self, stubs: &[Record]) -> Result<(), Status> {
-        crate::validate::require(!stubs.iter().any(Record::is_cold), errors::TIMED_OUT)
+        crate::requests::require(!stubs.iter().any(Record::is_cold), errors::TIMED_OUT)
     }
 }
 

@@ -16,8 +16,8 @@ use tidewater_wire::{
 use crate::{
     Caller, Past, Record, Reply, State, Terms,
     deletions::Deletions,
+    requests::require,
     txn::Plan,
-    validate::require,
     write::{Output, Writer},
 };
 

@@ -34,7 +34,7 @@ pub use self::{
     withdrawal::{Withdraw, Withdrawal, guarded, has, still_there},
 };
 use crate::{
-    Record, State, quota::SESSION_TTL, range::key_range, tree::Summary, validate::requests,
+    Record, State, costs::SESSION_TTL, range::key_range, requests::requests, tree::Summary,
 };
 
 /// How many withdrawals are remembered. A call that waits on the key looks within moments.

@@ -16,16 +16,12 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Caller, Rules, State, Terms, deletions::Deletions, keys::cost, state::LEASE_BYTES, tree::Tree,
-    validate::require,
+    Caller, Rules, State, Terms,
+    costs::{LEASE_BYTES, SESSION_KEY_BYTES, SESSION_KEYS, SESSION_TTL, cost},
+    deletions::Deletions,
+    requests::require,
+    tree::Tree,
 };
-
-/// The longest TTL of a session, in seconds. Longer leases are how data is given an expiry date.
-pub(crate) const SESSION_TTL: i64 = 600;
-/// The most keys that a session has.
-const SESSION_KEYS: usize = 64;
-/// The most that one of them takes, with its value.
-pub(crate) const SESSION_KEY_BYTES: usize = 4 << 10;
 
 impl State {
     pub(crate) fn check_room_for_lease(

@@ -9,7 +9,7 @@
 
 use tidewater_wire::{errors, operatorpb::ReadOnlySetRequest};
 
-use crate::{AuthChange, AuthOp, Op, State, validate::require};
+use crate::{AuthChange, AuthOp, Op, State, requests::require};
 
 impl State {
     pub fn is_read_only(&self) -> bool {

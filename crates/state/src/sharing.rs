@@ -21,7 +21,7 @@ pub use self::{
     assignment::{Assignment, Capacity, Worker},
     idleness::{Laggards, Progress},
 };
-use crate::{Caller, Limits, Op, Record, State, has, validate::require};
+use crate::{Caller, Limits, Op, Record, State, has, requests::require};
 
 /// A transaction names a claim's key in each partition that it takes, and must stay small.
 const MAX_KEY_BYTES: usize = 1024;

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use bytes::Bytes;
 use tidewater_wire::{KeyRange, operatorpb::Part};
 
-use crate::{State, keys::cost};
+use crate::{State, costs::cost};
 
 /// A key whose next slash is further on is in no part. This bounds the reply.
 const MAX_SEGMENT_BYTES: usize = 256;

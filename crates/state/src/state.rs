@@ -11,15 +11,13 @@ use crate::{
     Auth, Body, Caller, Chronicle, ListCache, Past, Record, Reply,
     auth::Access,
     chosen::ChosenIds,
+    costs::LEASE_BYTES,
     keys::Keyspace,
     lease::Leases,
     range::{self, Budget, key_range},
     repeats::Repeats,
     tree::Tree,
 };
-
-/// What a lease counts against the quota.
-pub(crate) const LEASE_BYTES: u64 = 256;
 
 /// Everything that the log determines. A clone is a snapshot and costs a few pointers.
 ///

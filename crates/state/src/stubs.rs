@@ -9,7 +9,7 @@ use tidewater_wire::{
     pb::{self, compare::CompareTarget, request_op::Request},
 };
 
-use crate::{Op, Record, State, range::key_range, tree::Span, validate::requests};
+use crate::{Op, Record, State, range::key_range, requests::requests, tree::Span};
 
 impl State {
     /// The stubs that must be filled before these are applied, whichever branches they take.

@@ -21,8 +21,8 @@ use crate::{
     list_cache::Allowance,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
+    requests::{requests, require},
     tree::{Span, Tree},
-    validate::{requests, require},
 };
 
 /// A transaction may cover the whole store twice, and this many keys more. Nesting would otherwise

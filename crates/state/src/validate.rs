@@ -16,9 +16,9 @@ use tidewater_wire::{
 
 use crate::{
     Op, Record, State,
-    keys::cost,
-    quota::{SESSION_KEY_BYTES, SESSION_TTL},
+    costs::{SESSION_KEY_BYTES, SESSION_TTL, cost},
     range::key_range,
+    requests::{both_branches, requests, require},
 };
 
 /// How deep transactions may nest. Each level is two messages, and decoders stop at 100.
@@ -239,18 +239,6 @@ fn all_ranges(txn: &pb::TxnRequest, test: fn(&pb::RangeRequest) -> bool) -> bool
         Request::RequestTxn(nested) => all_ranges(nested, test),
         Request::RequestPut(_) | Request::RequestDeleteRange(_) => false,
     })
-}
-
-pub(crate) fn requests(branch: &[pb::RequestOp]) -> impl Iterator<Item = &Request> {
-    branch.iter().filter_map(|op| op.request.as_ref())
-}
-
-pub(crate) fn both_branches(txn: &pb::TxnRequest) -> impl Iterator<Item = &Request> {
-    requests(&txn.success).chain(requests(&txn.failure))
-}
-
-pub(crate) fn require(condition: bool, otherwise: Status) -> Result<(), Status> {
-    if condition { Ok(()) } else { Err(otherwise) }
 }
 
 fn require_key(key: &[u8]) -> Result<(), Status> {

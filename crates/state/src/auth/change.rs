@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_wire::{Status, authpb, errors, pb};
 
 use super::{Auth, ROOT, User};
-use crate::{AuthOp, Caller, Credentials, Rules, range::key_range, validate::require};
+use crate::{AuthOp, Caller, Credentials, Rules, range::key_range, requests::require};
 
 impl Auth {
     pub(crate) fn apply(

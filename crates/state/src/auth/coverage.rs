@@ -7,7 +7,7 @@ use tidewater_wire::{
     authpb::{Permission, permission::Type},
 };
 
-use crate::{keys::head, range::key_range, tree::Tree};
+use crate::{key_head::head, range::key_range, tree::Tree};
 
 /// It is quicker to check this many keys one by one than to skip intervals.
 const FEW_KEYS: usize = 8;

@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::extensions::TokenExtension;
 use self::{coverage::Coverage, extensions::ExtendedToken, name_map::NameMap};
-use crate::{Caller, TenantLimits, tree::Tree, validate::require};
+use crate::{Caller, TenantLimits, requests::require, tree::Tree};
 
 /// The user who must exist while authentication is on, and the role that may do anything.
 pub(crate) const ROOT: &str = "root";

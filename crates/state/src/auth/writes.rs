@@ -11,7 +11,7 @@ use super::{Access, Auth};
 use crate::{
     Caller, Op, Push,
     range::key_range,
-    validate::{both_branches, require},
+    requests::{both_branches, require},
 };
 
 /// Whether the caller may write every key of a lease, which the rules alone cannot tell.

@@ -8,7 +8,7 @@ use crate::{
     Change, QuietSpans, Record, State,
     coverage::{Bearings, Coverage, Level},
     range::key_range,
-    validate::both_branches,
+    requests::both_branches,
 };
 
 /// The edge let go of the range while the read waited. Another try is passed on.

@@ -23,8 +23,11 @@ use tidewater_wire::{
 
 use super::put_queue::PutQueue;
 use crate::{
-    Caller, Command, Op, Reply, State, Terms, keys::cost, lookahead::leases_named,
-    state::LEASE_BYTES, validate::requests, write::Output,
+    Caller, Command, Op, Reply, State, Terms,
+    costs::{LEASE_BYTES, cost},
+    lookahead::leases_named,
+    requests::requests,
+    write::Output,
 };
 
 /// A transaction within both bounds cannot exceed [`State::max_reach`], however many keys there are.

@@ -7,7 +7,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::pool::{BatchSizes, Pool};
 use crate::{
     Caller, Change,
-    keys::{Keyspace, cost, next_version},
+    costs::cost,
+    keys::{Keyspace, next_version},
     prefetch::{ahead, prefetch},
     tree::{Edit, Part, Routed},
 };

@@ -27,7 +27,7 @@ use crate::{
     Change, State,
     queues::{is_named_in_decimal, queue_of},
     range::key_range,
-    validate::requests,
+    requests::requests,
 };
 
 const MOST_EMPTY_CANDIDATES: usize = 1024;

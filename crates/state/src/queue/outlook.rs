@@ -14,7 +14,7 @@ use tidewater_wire::{
 
 use crate::{
     Op, Proposal, State,
-    validate::{both_branches, requests},
+    requests::{both_branches, requests},
 };
 
 /// A key that joins behind this many cannot have its turn before the entry that carries the next release.

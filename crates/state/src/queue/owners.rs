@@ -16,7 +16,7 @@ use tidewater_wire::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::is_key_of;
-use crate::{Change, Record, Rules, State, Sweep, leased_keys::LeasedKeys, validate::requests};
+use crate::{Change, Record, Rules, State, Sweep, leased_keys::LeasedKeys, requests::requests};
 
 /// Identifies one attempt of a Lock or Campaign call to join its line.
 #[derive(Clone, Copy, PartialEq, Eq, Message)]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_wire::pb::{self, compare::TargetUnion, request_op::Request};
 
-use crate::{Op, Record, State, validate::requests};
+use crate::{Op, Record, State, requests::requests};
 
 /// The key that a Lock or Campaign call put under `prefix`, at the revision `modified`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, prost::Message)]

@@ -25,8 +25,8 @@ use super::{
     idleness::{Progress, is_idle},
 };
 use crate::{
-    Caller, Limits, Op, Record, State, Terms, deletions::Deletions, has, keys::cost,
-    validate::require,
+    Caller, Limits, Op, Record, State, Terms, costs::cost, deletions::Deletions, has,
+    requests::require,
 };
 
 /// The most partitions that one transaction takes.

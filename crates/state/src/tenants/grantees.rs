@@ -13,8 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::user_of;
 use crate::{
-    Caller, Rules, State, Terms, auth::ROOT, keys::cost, lease_map::LeaseMap, prefetch::prefetch,
-    tree::BATCH_KEYS, validate::require,
+    Caller, Rules, State, Terms, auth::ROOT, costs::cost, lease_map::LeaseMap, prefetch::prefetch,
+    requests::require, tree::BATCH_KEYS,
 };
 
 #[derive(Clone, Default)]

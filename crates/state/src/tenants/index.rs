@@ -12,7 +12,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use tidewater_wire::KeyRange;
 
-use crate::keys::head;
+use crate::key_head::head;
 
 #[derive(Default)]
 pub(super) struct Index {

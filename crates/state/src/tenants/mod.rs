@@ -33,7 +33,7 @@ pub(crate) use self::{
     owners::Owners,
     usage::{ByteGrowth, Usage},
 };
-use crate::{Caller, validate::require};
+use crate::{Caller, requests::require};
 
 /// Each is a row in a list and three series in the metrics.
 const MAX_LIMITS: usize = 1024;

@@ -14,7 +14,7 @@ use tidewater_wire::{
 
 use super::{TenantLimits, user_of};
 use crate::{
-    Caller, Change, Record, Rules, State, Sweep, deletions::Deletions, keys::cost,
+    Caller, Change, Record, Rules, State, Sweep, costs::cost, deletions::Deletions,
     lease_map::LeaseMap,
 };
 

@@ -9,14 +9,17 @@
 //! trimmed, or by finding the runs of keys that have since been deleted. One is due at
 //! once if the [scrubber](super::scrub) has found damage.
 
+mod merging;
+mod room;
+
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_state::{Chunk, Record, State};
+use tidewater_state::{Chunk, State};
 use tidewater_storage::{Io, Pace, Patience, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{
-    cramped::{CRAMPED_DELAY, Cramped},
+    cramped::Cramped,
     files::{Contents, Loaded},
     growth::Growth,
     image::Point,
@@ -42,12 +45,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a snapshot that has arrived waits for its sender to seal the history that it skips.
 const SENDER_PATIENCE: Duration = Duration::from_secs(5);
-/// The log that no checkpoint covers may reach this part of the free space.
-const LOG_ROOM_DIVISOR: u64 = 2;
-/// On a full disk, every value is written anew once this part of the data has been deleted.
-const SHRUNK_DIVISOR: u64 = 4;
-/// Less than this part of the reserve is not worth a checkpoint.
-const NOTABLE_DIVISOR: u64 = 8;
 
 pub struct Checkpointer {
     store: Arc<Store>,
@@ -367,57 +364,6 @@ impl Checkpointer {
         Ok(false)
     }
 
-    /// Returns whether there was a merge to go on with.
-    fn merge(&mut self, pace: Pace, now: Duration) -> Result<bool, StorageError> {
-        // It must not take the log's last room.
-        let has_room = !self.store.is_short_of_space();
-        let Some(mut merger) = self.merger.take().filter(|it| has_room || it.is_shrinking) else {
-            return Ok(false);
-        };
-        let stepped = match merger.step(pace) {
-            Ok(true) => {
-                self.merger = Some(merger);
-                Ok(())
-            }
-            Ok(false) => merger.finish().map(|merged| self.merged = merged),
-            Err(error) => Err(error),
-        };
-        match stepped {
-            // A checkpoint that is under way may still fit.
-            Err(StorageError::Full(_)) => {
-                self.shrink_at = now + CRAMPED_DELAY;
-                Ok(false)
-            }
-            Err(error @ StorageError::Damaged { .. }) => {
-                self.put_off_shrinking(&error, now);
-                Ok(false)
-            }
-            stepped => stepped.map(|()| true),
-        }
-    }
-
-    fn put_off_shrinking(&mut self, error: &StorageError, now: Duration) {
-        tracing::warn!(%error, "cannot drop the deleted values of a run");
-        self.shrink_at = now + CRAMPED_DELAY;
-    }
-
-    /// Keeps those that the index names, that the next one will, and that the loader or history reads.
-    fn remove_unneeded_runs(&mut self) -> Result<(), StorageError> {
-        let (store, loading) = (&self.store, self.store.history.values().loading());
-        let is_borrowed_from = store.history.borrows();
-        self.is_untidy = is_borrowed_from || loading.is_some();
-        if is_borrowed_from {
-            return Ok(());
-        }
-        let mut runs: Vec<_> = store.checkpoint.runs().names().collect();
-        // Removing a run would also take the unfinished file of a merge that has its name.
-        (self.merger).take_if(|it| it.is_shrinking && !runs.contains(&it.name));
-        runs.extend(self.merger.as_ref().map(|merger| merger.name));
-        runs.extend(self.merged.map(|run| run.name()));
-        runs.extend(loading.iter().flat_map(|loading| loading.runs()));
-        store.checkpoint_store.checkpoints.remove_runs_but(&runs)
-    }
-
     /// A snapshot replaces the checkpoint that the log is replayed on, and the history of those
     /// entries may be nowhere else. But it is also the way past a value that holds replay up.
     fn awaits_replay(&self, job: &Job) -> bool {
@@ -437,171 +383,6 @@ impl Checkpointer {
             self.store.checkpoint.index() < damaged_log && damaged_log <= self.store.applied();
         let is_damaged = self.store.checkpoint.is_damaged();
         Ok(covers_log || (is_damaged && self.can_be_whole()?))
-    }
-
-    /// Whether every value is at hand, and would fit on the disk once more.
-    fn can_be_whole(&self) -> Result<bool, StorageError> {
-        let live_bytes = self.store.state().live_bytes();
-        Ok(!self.store.history.values().is_loading() && live_bytes < self.store.utmost_room()?)
-    }
-
-    fn is_still_cramped(&self, now: Duration) -> Result<bool, StorageError> {
-        self.cramped
-            .map_or(Ok(false), |it| it.lasts(&self.store, now))
-    }
-
-    fn note_cramped(&mut self, now: Duration) -> Result<(), StorageError> {
-        let store = &self.store;
-        let bytes = self.bytes_to_add(&store.capture().state, &store.checkpoint.runs());
-        self.cramped = Some(Cramped::note(store, bytes, self.cramped, now)?);
-        Ok(())
-    }
-
-    /// About what a checkpoint of `state` takes beside `runs`.
-    fn bytes_to_add(&self, state: &State, runs: &Runs) -> u64 {
-        let is_new = |record: &&Record| record.mod_revision().0 > runs.through;
-        let new = state.records_from(0).filter(is_new);
-        self.store.checkpoint.summary().index_bytes
-            + self.store.needs().growth.index_bytes
-            + new.map(Record::wire_len).sum::<usize>() as u64
-    }
-
-    fn would_free_room(&self) -> Result<bool, StorageError> {
-        let store = &self.store;
-        let checkpointed = store.checkpoint.index();
-        let uncovered = store.log.bytes_after(checkpointed);
-        let is_log_crowding = store.applied() > checkpointed
-            && uncovered >= store.tuning.log.segment_bytes
-            && uncovered >= store.disks.log.available_bytes()? / LOG_ROOM_DIVISOR;
-        if !is_log_crowding && !store.is_short_of_space() {
-            return Ok(false);
-        }
-        let (fits, has_runs) = (
-            self.can_be_whole()?,
-            !store.checkpoint.runs().all.is_empty(),
-        );
-        Ok((is_log_crowding && (fits || has_runs)) || (fits && self.has_shrunk()))
-    }
-
-    /// Whether a full disk calls for one: to let the log be trimmed, to count what deletions have
-    /// left of each run, or to have a run written anew.
-    fn would_relieve(&self, now: Duration) -> Result<bool, StorageError> {
-        let store = &self.store;
-        if !store.is_short_of_space() {
-            return Ok(false);
-        }
-        let (runs, checkpointed) = (store.checkpoint.runs(), store.checkpoint.index());
-        let uncovered =
-            (store.log.bytes_after(checkpointed)).max(store.needs().growth.room_bytes());
-        let has_log = uncovered >= store.tuning.log.segment_bytes;
-        Ok(
-            (store.applied() > checkpointed && (has_log || self.has_less(&runs)))
-                || (self.merger.is_none() && self.run_to_shrink(&runs, now)?.is_some()),
-        )
-    }
-
-    /// Whether much has been deleted since the last checkpoint, which has these runs.
-    fn has_less(&self, runs: &Runs) -> bool {
-        let counted = runs.all.iter().map(|run| run.live_bytes).sum();
-        let notable = self.store.tuning.reserve_bytes / NOTABLE_DIVISOR;
-        self.store.state().live_bytes() + notable < self.last_written.unwrap_or(counted)
-    }
-
-    /// The most live bytes of a run that could be written beside it.
-    fn room_for_a_copy(&self) -> Result<u64, StorageError> {
-        let store = &self.store;
-        // The index that names it must fit too, and a run takes a little more than its records.
-        let spared =
-            store.checkpoint.summary().index_bytes + store.tuning.reserve_bytes / NOTABLE_DIVISOR;
-        Ok(match store.is_short_of_space() {
-            true => store.utmost_room()?.saturating_sub(spared),
-            false => {
-                (store.disks.data.available_bytes()?).saturating_sub(store.needs().left_by_puts())
-            }
-        })
-    }
-
-    fn run_to_shrink(&self, runs: &Runs, now: Duration) -> Result<Option<NamedRun>, StorageError> {
-        let (store, reserve) = (&self.store, self.store.tuning.reserve_bytes);
-        let is_full = store.is_short_of_space()
-            && store.disks.data.available_bytes()? < store.needs().left_by_puts();
-        // A build of an earlier format could not finish a step in place that a crash has interrupted.
-        let last_resort = runs
-            .most_wasteful(u64::MAX, reserve)
-            .filter(|_| is_full && store.format() >= 5);
-        let run = runs
-            .most_wasteful(self.room_for_a_copy()?, u64::MAX)
-            .or(last_resort);
-        let is_possible = |_: &NamedRun| {
-            now >= self.shrink_at
-                && !store.history.values().is_loading()
-                && !store.history.borrows()
-        };
-        Ok(run.copied().filter(is_possible))
-    }
-
-    fn room_for_runs(&self) -> Result<u64, StorageError> {
-        let free = self.store.disks.data.available_bytes()?;
-        Ok(free.saturating_sub(self.store.needs().left_by_puts()))
-    }
-
-    /// Begins a merge of the runs of `state`, which is the newest checkpoint's, if one is due.
-    fn begin_merge(
-        &mut self,
-        state: &State,
-        runs: &Runs,
-        now: Duration,
-    ) -> Result<(), StorageError> {
-        let (store, free) = (&self.store.clone(), self.room_for_runs()?);
-        let is_pressing = runs.is_overgrown(free);
-        let parts = runs
-            .due_for_merge(free)
-            .filter(|_| is_pressing || !self.schedule.flooded);
-        if let Some(parts) = parts.filter(|_| !store.is_short_of_space()) {
-            self.merger = Merger::begin(store, state, parts, is_pressing)?;
-        }
-        if self.merger.is_none()
-            && (parts.is_some() || store.is_short_of_space())
-            && let Some(run) = self.run_to_shrink(runs, now)?
-        {
-            match self.begin_shrinking(state, run) {
-                Err(error @ (StorageError::Damaged { .. } | StorageError::Full(_))) => {
-                    self.put_off_shrinking(&error, now);
-                }
-                begun => self.merger = Some(begun?),
-            }
-        }
-        Ok(())
-    }
-
-    fn begin_shrinking(&mut self, state: &State, run: NamedRun) -> Result<Merger, StorageError> {
-        if run.live_bytes < self.room_for_a_copy()? {
-            self.make_room(run.live_bytes)?;
-            return Merger::shrink(&self.store, state, run.name());
-        }
-        self.make_room(1)?;
-        Merger::shrink_in_place(&self.store, state, run.name())
-    }
-
-    /// Whether the disk is full, and the live values would take much less than the runs do.
-    fn has_shrunk(&self) -> bool {
-        let live_bytes = self.store.state().live_bytes();
-        let checkpoint_bytes = self.store.checkpoint.summary().bytes;
-        // Right after a whole checkpoint, only the two ways of counting differ.
-        let before = checkpoint_bytes.min(self.whole_live_bytes.unwrap_or(u64::MAX));
-        self.store.is_short_of_space() && live_bytes < before - before / SHRUNK_DIVISOR
-    }
-
-    /// Lets go of the ballast if a checkpoint of this size may fit only without it.
-    fn make_room(&mut self, bytes: u64) -> Result<(), StorageError> {
-        let (free, ballast) = (
-            self.store.disks.data.available_bytes()?,
-            self.store.ballast_bytes()?,
-        );
-        if free.abs_diff(bytes) < ballast {
-            self.store.drop_ballast()?;
-        }
-        Ok(())
     }
 
     fn begin_fetch(
