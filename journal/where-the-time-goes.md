@@ -59,7 +59,7 @@ Times count from when the first instance is due. A step's cell gives when half, 
 | **Why the last were last** | They were due last. The slowest 1% are spread over all nodes, and the first second, when the dead fleet's connections are reset, has the worst p99: 102 ms | They were due last. The slowest 1% were due at once, and waited for the nodes, which served after 1.55 s | Their node had more work. The leader has a fifth of the clients, but 54% of the last tenth, and all of the slowest 1% |
 | Steal | 0.4% | 2.8% | 0.3% |
 
-## Past the customer's size
+## Past the target size
 
 | Run | Result | What limits it |
 |---|---|---|

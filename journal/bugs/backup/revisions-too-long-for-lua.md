@@ -13,7 +13,7 @@ a rate times a lifetime.
 
 | Clock | Lasts | Outcome |
 |---|---|---|
-| Milliseconds since 1970 | 3,000 years | The customer's 3,000 writes a second overtake it |
+| Milliseconds since 1970 | 3,000 years | The target fleet's 3,000 writes a second overtake it |
 | 10,000 a second since 1970 | Until 2286 | A fleet of 400,000 overtakes it |
 | Microseconds since 2024 | Until 2027 | Too short |
 | The backup's revision, and a million for each second of its age | | A backup of yesterday jumps further than one of an hour ago, so restoring them in that order lowers tokens |
