@@ -193,9 +193,11 @@ func TestClosedPortsAreDialledAtAnEvenPace(t *testing.T) {
 }
 
 func TestAMachineThatIsBackIsFoundWithinASecond(t *testing.T) {
-	w := newWorld(dark).run(time.Minute)
-	w.nodes = []node{sound}
-	require.False(t, w.run(time.Second).IsSearching())
+	for outage := 100 * ms; outage <= 2*time.Minute; outage += 700 * ms {
+		w := newWorld(dark).run(outage)
+		w.nodes = []node{sound}
+		require.False(t, w.run(time.Second).IsSearching(), outage)
+	}
 }
 
 func TestARequest(t *testing.T) {

@@ -69,9 +69,10 @@ func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) {
 	}, trial.Patience, pause, "the node never saw the queue")
 }
 
-// awaitLine waits until most of so many new clients stand in line at the node.
+// awaitLine waits until most of so many new clients wait at the node, and are no longer all deferred.
 func awaitLine(t *testing.T, node *cluster.Node, clients int) {
 	awaitMetric(t, node, "tidewater_connections_waiting", float64(clients)*3/4)
+	awaitMetric(t, node, "tidewater_admission_wait_seconds", 0.001)
 }
 
 func awaitMetric(t *testing.T, node *cluster.Node, name string, least float64) {

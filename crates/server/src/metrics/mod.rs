@@ -170,7 +170,7 @@ impl Readings {
         self.millis("tidewater_watch_lag_seconds", "How long the first stream in line has been owed an event", longest(|shard| shard.delivery_lag));
         self.gauge("tidewater_start_window", "Clients that may be starting at once", sum(|shard| shard.window));
         self.gauge("tidewater_connections_starting", "Clients that are starting", sum(|shard| shard.starting));
-        self.gauge("tidewater_connections_waiting", "Connections that wait for admission, before or after their TLS handshake", sum(|shard| shard.waiting));
+        self.gauge("tidewater_connections_waiting", "Connections that wait for admission, before or after their TLS handshake", sum(|shard| shard.waiting) + u64::from(server.placing.deferred()));
         self.millis("tidewater_admission_wait_seconds", "How long the next connection in line has waited", longest(|shard| shard.line_wait));
         let placing = &server.placing;
         let (reading, moved) = (*placing.reading.lock(), placing.placer.lock().moved);

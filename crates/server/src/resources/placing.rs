@@ -34,9 +34,10 @@ pub(crate) struct Placing {
     /// When a client last showed that another node has just served it, while this one was cut off.
     pub others_served_at: Mutex<Option<Instant>>,
     sessions: AtomicU32,
+    deferred: AtomicU32,
 }
 
-/// One open stream of renewals.
+/// One open stream of renewals, or one deferred connection.
 pub(crate) struct Seat<'a>(&'a AtomicU32);
 
 impl Placing {
@@ -48,6 +49,7 @@ impl Placing {
             permit: watch::Sender::new(None),
             others_served_at: Mutex::default(),
             sessions: 0.into(),
+            deferred: 0.into(),
         }
     }
 
@@ -59,9 +61,22 @@ impl Placing {
         self.placer.lock().deference()
     }
 
+    /// Leaves a newcomer that has `waited` so long to other nodes, for the rest of the deference.
+    pub async fn defer(&self, waited: Duration) {
+        let left = self.deference().saturating_sub(waited);
+        if !left.is_zero() {
+            let _seat = Seat::among(&self.deferred);
+            sleep(left).await;
+        }
+    }
+
+    /// They wait for admission, but are in no shard's line yet.
+    pub fn deferred(&self) -> u32 {
+        self.deferred.load(Relaxed)
+    }
+
     pub fn seat(&self) -> Seat<'_> {
-        self.sessions.fetch_add(1, Relaxed);
-        Seat(&self.sessions)
+        Seat::among(&self.sessions)
     }
 
     /// Never returns.
@@ -130,6 +145,13 @@ impl Placing {
             (true, None) => tracing::info!("taking clients again"),
             (false, _) => {}
         }
+    }
+}
+
+impl<'a> Seat<'a> {
+    fn among(count: &'a AtomicU32) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
     }
 }
 

@@ -49,11 +49,7 @@ pub(super) async fn withhold(
                 (shard.service_becomes(|service| service != Service::NotCurrent)).await;
             }
             match delay(shard).map(|delay| delay.saturating_sub(came.elapsed())) {
-                None => {
-                    return start
-                        .turn_for_greeting(shard.server.placing.deference())
-                        .await;
-                }
+                None => return start.turn_for_greeting(&shard.server.placing).await,
                 Some(Duration::ZERO) => return start.greet_unadmitted(),
                 Some(left) => {
                     start.start_over();

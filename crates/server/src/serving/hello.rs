@@ -51,7 +51,7 @@ pub(super) async fn await_turn(hello: &Hello, start: &Start, server: &Server) ->
     tokio::select! {
         biased;
         error = hung_up => Err(error),
-        () = start.turn_for_handshake(line, server.placing.deference()) => Ok(()),
+        () = start.turn_for_handshake(line, &server.placing) => Ok(()),
         error = crowded_out, if line == Waiting::New => Err(error),
     }
 }

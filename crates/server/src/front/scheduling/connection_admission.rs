@@ -13,7 +13,7 @@ use tidewater_flow::{
 };
 
 use super::{Progress, Scheduling, Stage};
-use crate::{counted::Counted, front::connection::Connection};
+use crate::{counted::Counted, front::connection::Connection, resources::placing::Placing};
 
 pub(crate) struct Start {
     scheduling: Rc<Scheduling>,
@@ -70,12 +70,11 @@ impl Start {
     }
 
     /// Waits until the connection is admitted or has a hearing. Unless it is pressing, it first leaves
-    /// its client to other nodes for the `deference`, which counts as time in line.
-    pub async fn turn_for_handshake(&self, brings: Waiting, deference: Duration) {
+    /// its client to other nodes for the deference, which counts as time in line.
+    pub async fn turn_for_handshake(&self, brings: Waiting, placing: &Placing) {
         self.brings.set(brings);
-        let left = deference.saturating_sub(self.place().age(Instant::now()));
-        if brings != Waiting::Pressing && !left.is_zero() {
-            tokio::time::sleep(left).await;
+        if brings != Waiting::Pressing {
+            placing.defer(self.place().age(Instant::now())).await;
         }
         let _place = self.stand_in_line(brings);
         self.progress.changed.notified().await;
@@ -87,10 +86,10 @@ impl Start {
     }
 
     /// Returns at once if the handshake has had that turn.
-    pub async fn turn_for_greeting(&self, deference: Duration) {
+    pub async fn turn_for_greeting(&self, placing: &Placing) {
         self.has_queued.set(true);
         if self.progress.stage.get() == Stage::Accepted {
-            self.turn_for_handshake(self.brings.get(), deference).await;
+            self.turn_for_handshake(self.brings.get(), placing).await;
             self.note_opened();
         }
         if !self.is_admitted() {
