@@ -150,12 +150,17 @@ func TestWritersAreSlowedOnlyForFastReadersThatFallBehind(t *testing.T) {
 func (s *secured) owedMuch(reader context.Context) (taken *atomic.Int64) {
 	const watches, valueBytes = 4000, 100_000
 	taken = new(atomic.Int64)
+	var streams []pb.Watch_WatchClient
 	for range 2 {
 		stream, err := pb.NewWatchClient(s.connect(s.first, smallWindow)).Watch(reader)
 		s.must(err)
-		for range watches {
-			s.must(watchOn(stream))
-		}
+		streams = append(streams, stream)
+	}
+	// In turn, since a stream counts as having kept up only for 8 s after it was last seen to.
+	for i := range watches * len(streams) {
+		s.must(watchOn(streams[i%len(streams)]))
+	}
+	for _, stream := range streams {
 		go func() {
 			for reply, err := stream.Recv(); err == nil; reply, err = stream.Recv() {
 				taken.Add(int64(len(reply.Events) * valueBytes))
