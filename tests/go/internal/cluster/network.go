@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"os/exec"
 	"sync"
@@ -37,6 +38,10 @@ type network struct {
 	guests map[int]*Node
 	nodes  func() []*Node
 
+	searching sync.Mutex
+	// owners holds the sockets that searches have found, by their inodes.
+	owners map[uint32]*Node
+
 	mu      sync.Mutex
 	changed *sync.Cond
 	links   map[direction]Link
@@ -53,7 +58,7 @@ type circuit struct {
 }
 
 func newNetwork(nodes func() []*Node) *network {
-	n := &network{guests: map[int]*Node{}, nodes: nodes, links: map[direction]Link{}, routes: map[*Node]*Node{}, circuits: map[*circuit]struct{}{}}
+	n := &network{guests: map[int]*Node{}, nodes: nodes, owners: map[uint32]*Node{}, links: map[direction]Link{}, routes: map[*Node]*Node{}, circuits: map[*circuit]struct{}{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -179,25 +184,31 @@ func (n *network) serve(dialler net.Conn, named *Node) {
 	n.pump(c, c.direction, dialler, listener)
 }
 
-// owner returns the node that holds the other end of conn.
+// owner returns the node that holds the other end of conn. One search runs at a time, and notes
+// every socket that it passes. With a search for each connection, a dozen nodes that dialled
+// together timed out, and dialled again faster than the searches ended.
 func (n *network) owner(conn net.Conn) *Node {
+	n.searching.Lock()
+	defer n.searching.Unlock()
 	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
-	if err != nil {
+	if err != nil || inode == 0 { // A socket that has been closed has none.
 		return nil
 	}
-	for _, node := range n.nodes() {
-		if holdsSocket(node.PID(), inode) {
-			return node
-		}
-	}
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	for pid, host := range n.guests {
-		if holdsSocket(pid, inode) {
-			return host
+	hosts := maps.Clone(n.guests)
+	n.mu.Unlock()
+	for _, node := range n.nodes() {
+		hosts[node.PID()] = node
+	}
+	for pid, host := range hosts {
+		if n.owners[inode] != nil {
+			break
+		}
+		for _, socket := range socketsOf(pid) {
+			n.owners[socket] = host
 		}
 	}
-	return nil
+	return n.owners[inode]
 }
 
 // StartBeside starts a command on the host's machine: it reaches the peer ports that the host does.

@@ -101,27 +101,32 @@ func waitExited(pid string) {
 	}
 }
 
-// holdsSocket reports whether the process has the socket open.
-func holdsSocket(pid int, inode uint32) bool {
+// socketsOf returns the inodes of the sockets that the process has open.
+func socketsOf(pid int) (inodes []uint32) {
 	dir := fmt.Sprintf("/proc/%d/fd/", pid)
 	entries, _ := os.ReadDir(dir) // A process that is gone holds nothing.
-	want := fmt.Sprintf("socket:[%d]", inode)
+	buffer := make([]byte, len("socket:[4294967295]"))
 	for _, entry := range entries {
-		if linksTo(dir+entry.Name(), want) {
-			return true
+		if number, isSocket := bytes.CutPrefix(readLink(dir+entry.Name(), buffer), []byte("socket:[")); isSocket {
+			if inode, err := strconv.ParseUint(strings.TrimSuffix(string(number), "]"), 10, 32); err == nil {
+				inodes = append(inodes, uint32(inode))
+			}
 		}
 	}
-	return false
+	return inodes
 }
 
-// linksTo reports whether the symbolic link at the absolute path has this target. Unlike
-// os.Readlink it keeps its turn on the processor. A proxy reads thousands of links for each
-// connection, and behind a busy load's goroutines that outlasted the nodes' handshakes.
-func linksTo(path, target string) bool {
-	name, got := append([]byte(path), 0), make([]byte, len(target)+1)
+// readLink returns what fits in the buffer of the symbolic link at the absolute path. Unlike
+// os.Readlink it keeps its turn on the processor. A proxy reads thousands of links at a time,
+// and behind a busy load's goroutines that outlasted the nodes' handshakes.
+func readLink(path string, buffer []byte) []byte {
+	name := append([]byte(path), 0)
 	size, _, errno := syscall.RawSyscall6(syscall.SYS_READLINKAT, 0,
-		uintptr(unsafe.Pointer(&name[0])), uintptr(unsafe.Pointer(&got[0])), uintptr(len(got)), 0, 0)
-	return errno == 0 && string(got[:size]) == target
+		uintptr(unsafe.Pointer(&name[0])), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return buffer[:size]
 }
 
 // diagRequest is a netlink header followed by struct inet_diag_req_v2; see sock_diag(7).
