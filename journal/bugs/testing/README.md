@@ -13,8 +13,10 @@ Written by `scripts/index-journal.py`.
 | [The drill passed without its fault, and failed for its own hunger](drill-verdicts.md) | The drill looks for the fault, and has a third verdict that excuses only lateness | current |
 | [Bugs found by the black-box fault test](early-fault-test.md) | A table of early bugs, with their tests | current |
 | [What an independent review found](early-review.md) | Early bugs in the server, watches, the state, locks and restores | current |
+| [The test of slowed writers let its first reader go stale](first-reader-went-stale.md) | It creates both readers' watches in turn | current |
 | [Two tests of a lagging watcher failed on a busy machine](lagging-watcher-tests.md) | The tests write first, and then start and pause the watcher | current |
 | [A fault test found no leader in a cluster that had one](leader-that-greets-late.md) | The search for the leader now waits for a late greeting, and reports what each node said | current |
 | [A node of `dev`, the drill or a test could find its port taken](port-taken.md) | Ports come from outside the kernel's own range | current |
+| [The tests' proxy could not keep up with a dozen nodes that dialled together](proxy-searched-for-each-connection.md) | One search for a socket's owner serves all the connections that wait | current |
 | [The simulator held a reprieved lease to the bound for a calm cluster](reprieve-passed-for-slow-nodes.md) | The check ends any reprieve first, and keeps its bound | current |
 | [The test of a storm failed by chance (K44)](storm-test-clock.md) | The workload is the same, and the clock is now the count of the storm's answers | current |
