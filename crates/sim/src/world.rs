@@ -145,14 +145,15 @@ impl World {
     /// A cluster under load, with no faults.
     pub fn at_peace(scenario: Scenario, seed: u64, layout: Layout) -> Self {
         let mut dice = Dice::new(seed);
-        // Over a long path, the smallest windows carry less than the clients write.
-        let least_window =
-            Limits::default().window * usize::from(scenario == Scenario::GrayFailures);
+        // Over a long path, the smallest windows and queues carry less than the clients write. A node then
+        // refuses writes, and that scenario demands an answer to a single one.
+        let [least_window, least_queue] = [Limits::default().window, Limits::default().queue]
+            .map(|bytes| bytes * usize::from(scenario == Scenario::GrayFailures));
         let message = dice.size(100..=20_000) as usize;
         let limits = Limits {
             message,
             window: (message * dice.pick(&[1, 4, 16])).max(least_window),
-            queue: message * 16 + dice.size(2000..=50_000) as usize,
+            queue: (message * 16 + dice.size(2000..=50_000) as usize).max(least_queue),
             cache: dice.size(100..=100_000) as usize,
             crowd: [0, 2, Limits::default().crowd][(seed % 3) as usize],
         };

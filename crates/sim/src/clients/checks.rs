@@ -16,6 +16,7 @@ use crate::world::World;
 
 impl World {
     pub fn refuse(&mut self, request: Request) {
+        tracing::debug!("refused a write");
         self.count("client: write refused");
         self.oracle.note_refused(request.payload());
     }
