@@ -1,0 +1,67 @@
+# A slow voter's own lag must not stop its clients' writes
+
+> Area: overload. Status: current. Result: Beside a large fleet, credit comes back once the leader has applied a write. A follower 1.5 s behind acknowledged 40,000 of 40,000 puts, and 2,896 before.
+
+## The problem
+
+In [failovers of 400,000](tenfold-on-edges.md), 3 to 25% of the background puts failed. One connection brings each voter 7,500 of them a second.
+The voters' samples show three limits, each of which follows the node's own apply:
+
+| Limit | In the samples |
+|---|---|
+| A shard has 1,024 writes out | At a lag of 0.3 to 0.5 s that is 2,000 to 3,400 a second. One follower had 271 KB out of a window of 488 KB, while 9,400 calls waited |
+| The window halves beyond 0.8 s | It fell to 10 to 100 KB on followers that lagged by over 1 s |
+| Half of the budget and the rate follows what a node has lately written | So a node that was held back kept a small share: 2 MB/s of the 4 that it needed, for 5 s after its lag had gone |
+
+Holding those writes back cured nothing. They were a tenth of what the follower had to apply, and the leader lagged by 0.2 s at most.
+
+**It was no regression.** In the run that passed at `7a3c1338`, one follower also had 8,000 to 10,000 calls waiting, for 6 s. On the later build it was 9 s, and the drill fails puts once 50,000 are unanswered.
+
+## What ships
+
+The leader's grant names its own lag. A follower adds the age of its oldest uncommitted batch. Any write that is older than the sum has been committed, and applied by the leader, so it stands in no queue that the nodes share. Its credit comes back then, and the window is judged by that time.
+A shard may also have 1,024 writes out for each 100,000 leases, up to 5,120. Replies still wait for the node's own apply, and nothing about leases changes.
+
+| Bound | Why |
+|---|---|
+| Only beside more than 100,000 leases | A smaller fleet makes no node lag. There a lag means a flood, perhaps the node's own |
+| After 100 ms at the soonest | A flood adds at most ten windows a second to a node that lags |
+| At most 16 MiB for a node | Memory. It is 4 s of those puts |
+
+Edges are unchanged, since they leave a source that lags. So is a follower of a leader of 0.5.0, which names no lag.
+
+## Measured
+
+**A model** in `flow/src/credit/tests.rs` plays one voter's credit and share against three sampled courses of lag, for 13 s and 97,500 puts. Refusals, with the leader 0.2 s behind:
+
+| The follower's lag | Before | More writes for a shard | Early credit | Both |
+|---|---|---|---|---|
+| Up to 0.7 s, for 6 s. The real voter refused about 16,000 | 19,727 | 10,167 | 4,215 | 0 |
+| 0.4 to 1.3 s | 65,887 | 62,495 | 28,845 | 0 |
+| 0.9 to 3.1 s | 80,308 | 78,604 | 29,892 | 0 |
+
+With the leader 0.1 s behind or less, early credit alone leaves none.
+
+**Real processes:** three voters with assertions, 110,000 leases, and one follower that applies each entry 1.5 s late, by [a patch](patches/slow-apply.patch). etcd's Go client sent it 4,000 puts a second for 10 s, each with 10 s to finish. One run each, on a busy machine.
+
+| | Acknowledged | p50; p99 | Its window |
+|---|---|---|---|
+| Without early credit | 2,896 of 40,000 | 3.5; 8.5 s | 32 KiB |
+| With it | 40,000 | 1.7; 3.8 s | 2 MiB |
+
+## Options that lost
+
+All were reasoned.
+
+| Option | Why not |
+|---|---|
+| Return credit at the commit | A flood would outrun every node's apply |
+| Multiply the window by the lag | It opens all at once, and many nodes' windows together exceed the leader's queue |
+| Measure demand as the credit in use | The share grows by about half in a second, and an expiry lasts four |
+| Count what waits as demand | A flood would take the whole proportional half from busy, honest nodes |
+| Refuse sooner, so that clients try another node | etcd's clients do not repeat a put |
+
+## Left
+
+- A connection has 10,000 calls at most, so one that writes 7,500 a second still queues at its client beyond a lag of 1.3 s.
+- In one run no voter lagged, and puts still queued. A voter that had lost a quarter of its CPU was late with its checkpoints, and the leader set a rate. Its floor follows the number of leases, which is still small early in a first start.
