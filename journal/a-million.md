@@ -1,6 +1,6 @@
 # A million instances: where the voters' time goes
 
-> Area: performance. Status: current. Result: The target is missed. The one thread that decides commands has a third to a half more work than fits in the expiry.
+> Area: performance. Status: current. Result: The target is missed. The one thread that decides commands has a fifth to a half more work than fits in the expiry.
 
 The target is that `player --instances 1000000 --voters 3 --cores-per-voter 8` is ready in 1 s at p99, and ends the last dead lease at most 1 s late. No run on separate machines was made, since the player does not pass.
 
@@ -22,7 +22,7 @@ Expiry gets what the rest leaves, so a small excess makes a large delay. At 2.5 
 
 ## Where the time goes
 
-One voter on six cores, with three threads for apply and no link-time optimization, under a load average of 145 on 32 cores. **Its times are two to three times those of a quiet machine.** The blip took 35.6 s.
+One voter on six cores, with three threads for apply, no link-time optimization, and the patch of the leaves below, under a load average of 145 on 32 cores. **Its times are well above those of a quiet machine.** The blip took 35.6 s.
 Ready was 2.6 s at the median and 5.0 s at p99. Half of the dead leases had ended at 20.5 s, nine tenths at 33.7 s, and the last at 35.5 s. Every check passed.
 
 | Thread | Ran, s | Waited for a core, s |
@@ -54,7 +54,7 @@ The shared jobs' closure has 9%, and no other function has 4%.
 | Change | By itself |
 |---|---|
 | [A slow voter's credit](a-slow-voters-writes.md) | It is for 400,000. The player's front ends do not use it |
-| A leaf's entries say where each key forks from the last, so an insertion reads one record and not five. A leaf that splits keeps its room, unless its keys come in order | See below |
+| A leaf's entries say where each key forks from the last, so an insertion reads one record and not five. A leaf that splits keeps its room, unless its keys come in order | Too little to tell from noise, so it is only [a patch](patches/leaf-forks.patch) |
 
 The leaves, side by side on four cores each and then with the cores swapped. The benchmark ran at 400,000 on one thread, and ended with the same hash.
 
@@ -65,17 +65,18 @@ The leaves, side by side on four cores each and then with the cores swapped. The
 | The end of a lease | 7.1; 5.8 µs | 7.2; 6.2 µs |
 | The player's apply thread, for 200,000 joins over `Attach` | 10.4; 9.3 s | 8.6; 9.1 s |
 
-Two runs of one build differed by up to a third, so only the direction is known: new keys are cheaper, and the rest may be a little dearer. Searching fell from 12% of the deciding thread's samples to 9%.
+Two runs of one build differed by up to a third, so only the direction is known: new keys are cheaper, the rest may be a little dearer, and at a million those cancel. In profiles of joins at 400,000, searching and inserting took 36% of the thread both before and after.
 
 ## What failed, and wrong guesses
 
 - **Giving expiry a larger share** only moves the delay. With its least share at the whole thread, by [a patch](patches/expiry-pace-switches.patch), the last lease was 16.2 s late in place of 27.5, and the ready p99 was 6.9 s in place of 5.0.
 - **The least share is not kept once the thread is full.** Writes then stand in a queue, and each 250 ms of it halves the expiry's pace. In the run above 33,000 leases ended a second, until the starts were over. That is probably why users and limits, which cost a sixth more, make the expiry several times later. It was left, since the same rule keeps slow followers from falling behind.
+- That cold records in the leaves were 6 to 8% of apply. With them gone, the time showed in asking for the leaves and branches themselves.
 - Looking for a present key by its hash before following the forks gained nothing that could be measured.
 
 ## What stands in the way
 
-The deciding thread must lose at least a fifth to a third of its work, and no one function has a tenth. Two designs could do that, and neither was built:
+The deciding thread must lose at least a sixth to a third of its work, and no one function has a tenth. Two designs could do that, and neither was built:
 
 1. **Take the tree off that thread,** which is the 38%. Deciding would run ahead of the tree by an entry. Readers, hashes and campaigns' comparisons all need the tree whole today.
 2. **Leave expired keys in the tree as ghosts,** and remove them afterwards. A lease's end would then take 1 to 1.5 µs. Counts, ranges and lock holders would have to look past them.

@@ -11,11 +11,11 @@ The voters' samples show three limits, each of which follows the node's own appl
 |---|---|
 | A shard has 1,024 writes out | At a lag of 0.3 to 0.5 s that is 2,000 to 3,400 a second. One follower had 271 KB out of a window of 488 KB, while 9,400 calls waited |
 | The window halves beyond 0.8 s | It fell to 10 to 100 KB on followers that lagged by over 1 s |
-| Half of the budget and the rate follows what a node has lately written | So a node that was held back kept a small share: 2 MB/s of the 4 that it needed, for 5 s after its lag had gone |
+| Half of the budget and the rate follows what a node has lately written | So a node that was held back kept a small share: 1.7 to 3 MB/s of the 4 that it needed, for 4 s after its lag had gone |
 
 Holding those writes back cured nothing. They were a tenth of what the follower had to apply, and the leader lagged by 0.2 s at most.
 
-**It was no regression.** In the run that passed at `7a3c1338`, one follower also had 8,000 to 10,000 calls waiting, for 6 s. On the later build it was 9 s, and the drill fails puts once 50,000 are unanswered.
+**It was no regression.** In the run that passed at `7a3c1338`, one follower also had 8,000 to 10,000 calls waiting, for 6 s. On the later build it was 8 s, and the drill fails puts once 50,000 are unanswered.
 
 ## What ships
 
