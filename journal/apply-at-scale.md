@@ -59,5 +59,5 @@ Apply would wait up to 80 µs for readers after every 20 µs of work, if they ca
 ## What stands in the way
 
 - **A million.** Starts, puts and renewals leave the expiry a quarter to a third of the deciding thread, and it needs more than half. A larger share only moves the delay to starts. The design to try is still to let deciding run ahead of the tree.
-- **Inserting a key reads four or five cold records** to find its place in a leaf. Two bytes in each entry, how much it shares with the key before and the next byte, would make that one. By the profile that is 6 to 8% of apply. Not built.
+- **Inserting a key reads four or five cold records** to find its place in a leaf. Two bytes in each entry, how much it shares with the key before and the next byte, would make that one. By the profile that is 6 to 8% of apply. [Built since, it gained too little](a-million.md#what-each-change-gained).
 - **Disk writes are unchanged,** but for the shorter join. Each checkpoint writes the whole index, and each segment of history the values that it replaces. [Both need new formats](fewer-merges.md).

@@ -20,4 +20,4 @@ In a failover of 400,000 on edges, 8% of the background puts went unacknowledged
 
 **Neither has been run on separate machines yet.**
 
-The price: beside a large fleet, a flood can make other writes wait for up to 1 s before its window shrinks. A voter that lags by more than that still loses its own clients' writes.
+The price: beside a large fleet, a flood can make other writes wait for up to 1 s before its window shrinks. A voter that lags by more than that [now gets its credit back early](a-slow-voters-writes.md).

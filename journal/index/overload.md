@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [A slow voter's own lag must not stop its clients' writes](../a-slow-voters-writes.md) | Beside a large fleet, credit comes back once the leader has applied a write. A follower 1.5 s behind acknowledged 40,000 of 40,000 puts, and 2,896 before | current |
 | [Which overload mechanisms earn their place](../ablation.md) | Took each overload mechanism out in the storm model, to find those that a scenario needs | superseded |
 | [Admission](../admission.md) | Work waits where it is cheapest to keep; see one design for overload | superseded |
 | [One greedy client and a bystander](../bad-neighbours.md) | Measures what one greedy client costs a bystander | current |

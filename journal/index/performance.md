@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [A million instances: where the voters' time goes](../a-million.md) | The target is missed. The one thread that decides commands has a fifth to a half more work than fits in the expiry | current |
 | [Where a put's time goes on separate machines](../a-put-on-separate-machines.md) | A put waits in the network's queue, three times over, and not for the disk | current |
 | [Apply at 400,000 and a million: joins, wake-ups and access checks](../apply-at-scale.md) | A blip of joins takes a third less of the apply thread. The stock start's puts cost what they did, and the target at a million is missed | current |
 | [The baseline, and the runs behind the published figures](../baseline.md) | The first full blip passed every check, with a ready p99 of 2,900 ms | current |

@@ -18,5 +18,6 @@ Written by `scripts/index-journal.py`.
 | [A fault test found no leader in a cluster that had one](leader-that-greets-late.md) | The search for the leader now waits for a late greeting, and reports what each node said | current |
 | [A node of `dev`, the drill or a test could find its port taken](port-taken.md) | Ports come from outside the kernel's own range | current |
 | [The tests' proxy could not keep up with a dozen nodes that dialled together](proxy-searched-for-each-connection.md) | One search for a socket's owner serves all the connections that wait | current |
+| [The simulator demanded an answer to a write that had been refused (seeds-3)](refused-probe.md) | No write was slow. The scenario of gray failures now has queues of the real size, and the same bounds | current |
 | [The simulator held a reprieved lease to the bound for a calm cluster](reprieve-passed-for-slow-nodes.md) | The check ends any reprieve first, and keeps its bound | current |
 | [The test of a storm failed by chance (K44)](storm-test-clock.md) | The workload is the same, and the clock is now the count of the storm's answers | current |
