@@ -63,5 +63,6 @@ All were reasoned.
 
 ## Left
 
+- **It has not been run at 400,000.** The puts that used to fail now reach every voter's apply, so a follower that was full will lag a little more, and the expiry may be later.
 - A connection has 10,000 calls at most, so one that writes 7,500 a second still queues at its client beyond a lag of 1.3 s.
 - In one run no voter lagged, and puts still queued. A voter that had lost a quarter of its CPU was late with its checkpoints, and the leader set a rate. Its floor follows the number of leases, which is still small early in a first start.
