@@ -117,6 +117,26 @@ async fn a_join_that_lands_after_a_start_without_attach_takes_no_leadership_and_
 }
 
 #[tokio::test]
+async fn an_instance_that_leaves_before_the_cluster_is_back_never_stands() {
+    let mut cluster = TestCluster::start(1).await;
+    let path = cluster.dir().join("views");
+    let with_file = || plan("a").view_file(&path, Duration::from_secs(3600));
+    let warming = join(&cluster.client(), with_file().standby()).await;
+    soon(warming.leave(async {})).await.unwrap();
+    cluster.kill(0).unwrap();
+    let client = cluster.client();
+    let left = join(&client, with_file()).await;
+    soon(left.leave(async {})).await.unwrap();
+
+    cluster.start_all().await;
+    // It takes the stream that the other would have.
+    let next = join(&client, plan("b")).await;
+    let _grant = soon(next.campaign("e")).await.unwrap();
+    let all = client.list(prefix("")).await.unwrap();
+    assert_eq!(all.revision.0, 2, "only one join was made");
+}
+
+#[tokio::test]
 async fn an_instance_changes_paths_as_its_nodes_do() {
     let cluster = TestCluster::start(1).await;
     let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
