@@ -52,6 +52,7 @@ Written by `scripts/index-journal.py`.
 | [Go and Java took a reset stream for a rejection](reset-counted-as-rejection.md) | A reset stream counts as a broken connection | current |
 | [The Rust client lost sessions and jobs beside healthy nodes](rust-client-lost-beside-healthy-nodes.md) | A tenant's limit is marked as such, and a dead node is no reason to move | current |
 | [Locks, registrations and views of the Rust client that were stuck for good](rust-client-stuck-for-good.md) | Background loops retry after a refusal | current |
+| [The Rust client kept a connection that it had dialled and did not want](rust-kept-an-unwanted-connection.md) | A search that ends now drops the connections that its dials had reported and nobody had read | current |
 | [A second late join kept a Rust instance's key](second-late-join.md) | The client looks again if its repair loses to another late attempt | current |
 | [A signal hung a blocking Python client, or left its lock taken](signals-hung-python.md) | The caller's thread and the client's share no lock | current |
 | [Renewals vouched for a key whose watch was silent](silent-watch-vouched-for.md) | A session reads its keys once in each TTL | current |

@@ -266,6 +266,8 @@ impl Dialler {
     fn hang_up(&self, dials: &mut Dials) {
         self.search().end(&mut self.patience());
         dials.running.clear();
+        // A dial that has just succeeded would keep its connection open from there.
+        while dials.reports.try_recv().is_ok() {}
         dials.passed.clear();
         dials.waiting.clear();
         dials.has_tried_all = false;
