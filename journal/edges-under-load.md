@@ -25,7 +25,7 @@ With 120 idle edges, a voter spent about 0.1 cores on them and had under 390 des
 
 ## Choosing a source
 
-One cost adds up site, lag, leadership and count. `choice/prospects.rs` has it, and tests of 60 edges that all see the same figures late.
+One cost adds up site, lag, leadership and count. `prospects.rs` has it, and tests of 60 edges that all see the same figures late.
 
 | Tried | Result |
 |---|---|

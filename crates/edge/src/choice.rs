@@ -1,7 +1,5 @@
 //! Which source an edge takes. Without one it dials all at once, so that dark ones cost no time.
 
-mod prospects;
-
 use std::{collections::HashMap, io, time::Duration};
 
 use anyhow::anyhow;
@@ -13,8 +11,11 @@ use tidewater_node::{EdgeLane, EdgeLink, LinkReader, LinkWriter};
 use tidewater_wire::{ClusterId, Generation, Url};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-pub use self::prospects::{INTOLERABLE_LAG, Prospect, Prospects, Rest};
-use crate::{invalid, shared::Shared};
+use crate::{
+    invalid,
+    prospects::{Prospect, Rest},
+    shared::Shared,
+};
 
 /// After the first good offer, others are awaited for this long.
 const LATER_OFFERS: Duration = Duration::from_millis(25);

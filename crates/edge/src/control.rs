@@ -21,7 +21,7 @@ use tidewater_node::{
 use tidewater_server::backend::SourceFront;
 use tokio::time::{sleep, timeout};
 
-use crate::{choice::Prospect, invalid, micros, shared::Shared};
+use crate::{invalid, micros, prospects::Prospect, shared::Shared};
 
 /// A link that brings nothing for this long is dropped. It is as long as a peer is given.
 const SILENCE: Duration = Duration::from_secs(3);

@@ -7,7 +7,7 @@
 //! | `backend`, `reads`, `relay`, `call` | What the front end of an edge calls |
 //! | `upstream` | An edge's thread: its link to its source |
 //! | `control`, `vitals` | Its pings and reports, and what it measures of itself |
-//! | `choice` | Which source to take |
+//! | `choice`, `prospects` | Which source to take |
 //! | `shared` | What that thread and the shards share |
 //! | `source` | On a full node, a thread for each edge |
 
@@ -15,6 +15,7 @@ mod backend;
 mod call;
 mod choice;
 mod control;
+mod prospects;
 mod reads;
 mod relay;
 mod shared;

@@ -26,8 +26,9 @@ use tokio::{
 use crate::{
     BEAT,
     backend::Edge,
-    choice::{self, INTOLERABLE_LAG, Rest, Source},
+    choice::{self, Source},
     control, invalid, micros,
+    prospects::{INTOLERABLE_LAG, Rest},
     shared::{Shared, Waiter},
 };
 
