@@ -33,7 +33,6 @@ use super::{
     frame::{ALIGNMENT, FIRST_FRAME_OFFSET, Frame, Header, SegmentId, Summary},
     index::Index,
     mark::Marked,
-    tail,
 };
 use crate::{
     Disk,
@@ -191,7 +190,7 @@ impl Survey {
 
     /// The good frames that end a segment, and the first one's number, if `next_frame` follows them.
     pub fn of_older(disk: &dyn Disk, number: u64, next_frame: u64) -> Result<Option<(Index, u64)>> {
-        let (path, bytes) = tail::read_in_pieces(disk, number)?;
+        let (path, bytes) = read_in_pieces(disk, number)?;
         let mut survey = Self {
             highest_frame: next_frame,
             ..Self::default()
@@ -329,4 +328,21 @@ fn guess_salt(
         let mut offsets = (FIRST_FRAME_OFFSET..bytes.len()).step_by(ALIGNMENT);
         offsets.any(|at| Header::decode(&bytes[at..], guess, at as u64).is_some())
     })
+}
+
+/// A whole segment, in pieces that the disk's budget can pace.
+fn read_in_pieces(disk: &dyn Disk, number: u64) -> Result<(String, Bytes)> {
+    const PIECE_BYTES: u64 = 1 << 20;
+    let file = disk.open(&SegmentId::name(number))?;
+    let size = file.size()?;
+    let (mut bytes, mut piece) = (Vec::with_capacity(size as usize), Vec::new());
+    for offset in (0..size).step_by(PIECE_BYTES as usize) {
+        let len = PIECE_BYTES.min(size - offset);
+        if let Some(damage) = files::read_what_is_left(&*file, Extent { offset, len }, &mut piece)?
+        {
+            return Err(damage);
+        }
+        bytes.extend_from_slice(&piece);
+    }
+    Ok((file.path().to_owned(), bytes.into()))
 }

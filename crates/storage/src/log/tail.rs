@@ -25,7 +25,7 @@ use super::{
 use crate::{
     Disk,
     error::{Result, StorageError},
-    files::{self, Extent, PAGE_BYTES},
+    files::{self, PAGE_BYTES},
 };
 
 /// How a segment begins.
@@ -214,21 +214,4 @@ impl LogReader {
 
 fn lost() -> StorageError {
     StorageError::damaged("the log", "frames from before its checkpoint are lost")
-}
-
-/// A whole segment, in pieces that the disk's budget can pace.
-pub(super) fn read_in_pieces(disk: &dyn Disk, number: u64) -> Result<(String, Bytes)> {
-    const PIECE_BYTES: u64 = 1 << 20;
-    let file = disk.open(&SegmentId::name(number))?;
-    let size = file.size()?;
-    let (mut bytes, mut piece) = (Vec::with_capacity(size as usize), Vec::new());
-    for offset in (0..size).step_by(PIECE_BYTES as usize) {
-        let len = PIECE_BYTES.min(size - offset);
-        if let Some(damage) = files::read_what_is_left(&*file, Extent { offset, len }, &mut piece)?
-        {
-            return Err(damage);
-        }
-        bytes.extend_from_slice(&piece);
-    }
-    Ok((file.path().to_owned(), bytes.into()))
 }
