@@ -207,7 +207,8 @@ func overtaken(put history.Op, others []history.Op) int {
 // The record's checks add that no refused put was applied, and that no watch missed anything.
 func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 	// More watchers than the node will write to in the time for which it may hold their events.
-	const line, movers, probers, watchers = 180, 32, 8, 400
+	// The last 70 or so in line have yet to be greeted, and so have sent no put that could be overtaken.
+	const line, movers, probers, watchers = 240, 32, 8, 400
 	for _, role := range []string{"member", "replica"} {
 		t.Run(role, func(t *testing.T) {
 			s := start(t, trial.Config{Voters: 3, Replicas: 1, PlainDisks: true})
@@ -245,10 +246,14 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 			silent := slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool {
 				return op.Kind != history.Put || !strings.HasPrefix(op.Key, s.Load.Key("silent/"))
 			})
-			// The first of the line set out together, so when they were sent says nothing of their places.
+			// The first of the line set out together, so when they were sent says nothing of their places. So did
+			// the replacements of those that were served at once.
 			slices.SortFunc(silent, func(a, b history.Op) int { return cmp.Compare(a.Call, b.Call) })
-			for _, put := range silent[line:] {
-				require.Less(t, overtaken(put, silent), line/2, "silent clients lost their places to %v", put)
+			together := silent[line].Call + 4*linkQueue
+			later := slices.DeleteFunc(slices.Clone(silent), func(put history.Op) bool { return put.Call < together })
+			require.Greater(t, len(later), line)
+			for _, put := range later {
+				require.Less(t, overtaken(put, silent), line*3/8, "silent clients lost their places to %v", put)
 			}
 			for _, put := range moved {
 				require.Greater(t, overtaken(put, silent), line/2, "a client with a session waited behind new ones: %v", put)
