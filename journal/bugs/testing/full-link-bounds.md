@@ -8,3 +8,5 @@
 |---|---|---|---|
 | A silent client overtakes fewer than 90 | 9 to 98 | The first line's puts are sent in any order, since all are greeted at once. The test left out as many puts as the line is long, but clients that were served at once had been replaced within that burst. Every outlier was sent within about 30 ms of the cut | 4 to 8, leaving out the next 480 ms too |
 | A client with a session overtakes half of the line | 100 to 121, against 90 | About 70 clients in line have not been greeted, and so have sent no put | 160 to 178, against 120 |
+
+Afterwards 26 cases passed. Three failed in one stretch in which the machine's load rose to 300, with calls and greetings that timed out. The test needs its cores.
