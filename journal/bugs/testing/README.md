@@ -14,6 +14,7 @@ Written by `scripts/index-journal.py`.
 | [Bugs found by the black-box fault test](early-fault-test.md) | A table of early bugs, with their tests | current |
 | [What an independent review found](early-review.md) | Early bugs in the server, watches, the state, locks and restores | current |
 | [The test of slowed writers let its first reader go stale](first-reader-went-stale.md) | It creates both readers' watches in turn | current |
+| [The test of admission on a full link had two bounds that chance could cross](full-link-bounds.md) | It judges the order only of clients that came after the first burst, and its line is 240 | current |
 | [Two tests of a lagging watcher failed on a busy machine](lagging-watcher-tests.md) | The tests write first, and then start and pause the watcher | current |
 | [A fault test found no leader in a cluster that had one](leader-that-greets-late.md) | The search for the leader now waits for a late greeting, and reports what each node said | current |
 | [A node of `dev`, the drill or a test could find its port taken](port-taken.md) | Ports come from outside the kernel's own range | current |
