@@ -49,6 +49,22 @@ With the leader 0.1 s behind or less, early credit alone leaves none.
 | Without early credit | 2,896 of 40,000 | 3.5; 8.5 s | 32 KiB |
 | With it | 40,000 | 1.7; 3.8 s | 2 MiB |
 
+At 0.7 s of lag, 12,319 were acknowledged without early credit and all with it.
+
+## At 400,000, and the share of the rate
+
+With that change, one failover with the stock start failed 1.2% of the puts, on voters of which two lost a quarter of their CPU. No follower queued. But the new leader kept 7,000 to 9,000 calls for 7 s, mostly with no lag, until the rate was lifted.
+
+The rate was at its floor of 94 MB/s, and the cluster wrote about 57. Each voter's share was 4.1 to 4.7 MB/s, which is just what its clients wrote, so a backlog never drained. The edges held 77 MB/s and used about half.
+A share grows only while the part that follows demand is more than all nodes write, and that part was half, or 47 MB/s. **It is now three quarters.** A voter's share in MB/s, period by period, counted:
+
+| Divided equally | From 4.1 | From 2.0 |
+|---|---|---|
+| Half | 4.3, 4.5, 4.5, 4.5 | 2.6, 3.1, 3.5, 3.8 |
+| **A quarter** | 5.5, 7.2, 8.5, 10.4 | 3.0, 4.3, 5.9, 7.2 |
+
+The price is that a flood elsewhere leaves a node that writes much a quarter of an equal share at least, where it was half. A higher floor would have done too, but would let a flood lengthen the replay after a power cut.
+
 ## Options that lost
 
 All were reasoned.
@@ -63,6 +79,6 @@ All were reasoned.
 
 ## Left
 
-- **It has not been run at 400,000.** The puts that used to fail now reach every voter's apply, so a follower that was full will lag a little more, and the expiry may be later.
+- The puts that used to fail now reach every voter's apply, so a follower that was full will lag a little more, and the expiry may be later.
 - A connection has 10,000 calls at most, so one that writes 7,500 a second still queues at its client beyond a lag of 1.3 s.
 - In one run no voter lagged, and puts still queued. A voter that had lost a quarter of its CPU was late with its checkpoints, and the leader set a rate. Its floor follows the number of leases, which is still small early in a first start.
