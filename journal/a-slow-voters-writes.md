@@ -53,7 +53,7 @@ At 0.7 s of lag, 12,319 were acknowledged without early credit and all with it.
 
 ## At 400,000, and the share of the rate
 
-With that change, one failover with the stock start failed 1.2% of the puts, on voters of which two lost a quarter of their CPU. No follower queued. But the new leader kept 7,000 to 9,000 calls for 7 s, mostly with no lag, until the rate was lifted.
+**With that change a failover with `Attach` passed all 16 checks,** though one follower lost half of its CPU and lagged by up to 2.2 s. One with the stock start failed 1.2% of the puts, on voters of which two lost a quarter of their CPU. No follower queued. But the new leader kept 7,000 to 9,000 calls for 7 s, mostly with no lag, until the rate was lifted.
 
 The rate was at its floor of 94 MB/s, and the cluster wrote about 57. Each voter's share was 4.1 to 4.7 MB/s, which is just what its clients wrote, so a backlog never drained. The edges held 77 MB/s and used about half.
 A share grows only while the part that follows demand is more than all nodes write, and that part was half, or 47 MB/s. **It is now three quarters.** A voter's share in MB/s, period by period, counted:
@@ -63,7 +63,7 @@ A share grows only while the part that follows demand is more than all nodes wri
 | Half | 4.3, 4.5, 4.5, 4.5 | 2.6, 3.1, 3.5, 3.8 |
 | **A quarter** | 5.5, 7.2, 8.5, 10.4 | 3.0, 4.3, 5.9, 7.2 |
 
-The price is that a flood elsewhere leaves a node that writes much a quarter of an equal share at least, where it was half. A higher floor would have done too, but would let a flood lengthen the replay after a power cut.
+The price is that a flood elsewhere leaves a node that writes much a quarter of an equal share at least, where it was half. This second change came after both runs. A higher floor would have done too, but would let a flood lengthen the replay after a power cut.
 
 ## Options that lost
 
