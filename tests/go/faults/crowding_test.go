@@ -216,6 +216,11 @@ func (s scene) crowd(nodes ...*cluster.Node) (relieve func()) {
 	taken, residents := cores[len(cores)/2:], map[int]int{}
 	for i, node := range nodes {
 		core := taken[i%len(taken)]
+		// A starved shard goes back to the cores that its node began with. So a confined node is crowded where it is.
+		var own unix.CPUSet
+		if pid := node.PID(); pid != 0 && unix.SchedGetaffinity(pid, &own) == nil && own.Count() == 1 {
+			core = cores[slices.IndexFunc(cores, own.IsSet)]
+		}
 		pin(node, core)
 		residents[core]++
 	}
