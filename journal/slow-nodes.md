@@ -68,7 +68,7 @@ The benchmark's wire counted what one link of 3,500 packets a second was offered
 
 The link is overfull in the first second, when each client has only dialled, called and probed. So no budget for later dials can give four fifths of the peak here.
 But a budget decides whether the overload ends. **A patience that stops doubling at 3.2 s does not let it:** 20,000 newcomers then dial 6,000 times a second for good.
-The four libraries have that ceiling, and the last row is what they need. It is a client's gain, and is not built.
+The four libraries have that ceiling. The last row is a client's gain, and [it costs too much elsewhere](newcomers-that-wait-longer.md).
 
 The store's part is small. It no longer sends TCP's keep-alive probes to those in line, which I count as 270 packets a second for 2,000, and which end a connection after three losses.
 That was not measured alone. Not accepting connections would make a dial cost one packet, but would shut out sessions too.

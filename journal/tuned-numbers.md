@@ -1,6 +1,6 @@
 # Counting the tuned numbers of `flow`
 
-> Area: overload. Status: current. Result: `flow` has 105, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
+> Area: overload. Status: current. Result: `flow` has COUNT, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
 
 ## The method
 
@@ -45,3 +45,25 @@ a lease's strain to a write's timeout. Writing the rest as multiples of the hear
 
 Not tried, and likeliest to remove rules: one measure of lost packets for admission, placement and longer leases, which now have one each; and one test of a slow reader for long work's
 three spare lanes, the seats for claims and the standing of watches.
+
+## Eight more rules taken out
+
+[This patch](patches/flow-rules-taken-out.patch) takes out one rule at a time, among those that the model's own ablations leave alone. Each ran the 30 scenarios of `tidewater-storm` with two seeds. With every rule, none of the 60 fails.
+
+| Without | Numbers | Fail | Changes of over a quarter |
+|---|---|---|---|
+| Four starts for each slot that the window gains | 1 | 3 | |
+| Three waits before a queue counts as standing | 1 | 3 | |
+| The link's own limit of 30 ms, in place of 20 | 1 | 2 | |
+| Deliveries by the length of a pass | 1 | 0 | 4,000 watchers: ready p99 0.06 → 0.63 s. Events on full cores are four times as prompt |
+| A hold that falls slowly | 1 | 0 | A bare link: renewal p99 0.44 → 0.62 s. The global key is up to twice as prompt |
+| The shard's and apply's limit on the window | 1 | 0 | None |
+| The hold for a busy shard | 1 | 0 | None |
+| Spreading an event for every client | 5 | 0 | None |
+
+The model cannot tell the last three from keeping them, and all three stay. It is a poor judge of them: it has no real queue of tasks, and spreading changed only 3 of its 60 runs at all.
+Spreading answers [a fault of edges on separate machines](edges-under-load.md#an-event-for-every-client), and the other two are a node's answers to a full CPU. Neither the simulator nor the benchmark was run without them.
+**If all five that fail nothing went, nine numbers would go,** which is under a fifth of the way to 59.
+
+The scenario of a link that drops packets is chaotic but not flaky: three runs of all its variants gave the same bytes. Over 12 seeds its renewal p99 is 0.41 to 1.07 s, and seed 7 misses the bound of 1 s.
+So a harmless change to `flow` can fail it, in every run. Compare several seeds before judging such a change.

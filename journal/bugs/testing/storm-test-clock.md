@@ -46,3 +46,17 @@ In a run of CI the running client waited for 21% of the answers, against the lim
 | `11e30c8b`, besides the failure | 1 to 16% | 21 |
 
 So the tail may have grown since 0.3.0. Five runs of each later build were beside CI, and 0.3.0's were not.
+
+## The shard left the crowded core
+
+Runs took either 5 s or about a minute. The test confined the node to a random core, and then moved its threads to the crowded one. A starved shard goes back to the cores that its node began with.
+So on four cores, in three runs of four, the shard had a core to itself while consensus was starved. The shard then opened its window to between 100 and 236, and each wait spanned thousands of answers.
+
+The node is now crowded on the core to which it is confined. The workload and the limits are the same, and every run takes about a minute.
+
+| The shard | The running client waits for, of a limit of 20% | Runs |
+|---|---|---|
+| Has left | 3 to 10%, and once 19.8% in another series | 7 |
+| Is crowded | STORM |
+
+storm-1 stays open, since its script also starves the test itself. The nodes of `TestMassExpiryOnCrowdedCoresCostsNoSession` are not confined, so their shards can leave in the same way.
