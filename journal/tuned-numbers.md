@@ -1,6 +1,6 @@
 # Counting the tuned numbers of `flow`
 
-> Area: overload. Status: current. Result: `flow` has COUNT, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
+> Area: overload. Status: current. Result: `flow` has 109, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
 
 ## The method
 
@@ -33,7 +33,7 @@ print(total)
 | The eighth by which an upload gets on | Readers had the same rule, written twice |
 | The 250 ms of a prompt reader | It is the time of a reply that is not held up |
 
-That made 101. Pacing a fan-out and other work beside this have brought the rest.
+That made 101. Pacing a fan-out, credit for larger fleets and other work beside this have brought the rest.
 
 ## Why not more
 

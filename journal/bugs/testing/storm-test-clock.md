@@ -57,6 +57,6 @@ The node is now crowded on the core to which it is confined. The workload and th
 | The shard | The running client waits for, of a limit of 20% | Runs |
 |---|---|---|
 | Has left | 3 to 10%, and once 19.8% in another series | 7 |
-| Is crowded | STORM |
+| Is crowded | 1 to 4%, and at most 2.2 s of its deadline of 5 s | 21 |
 
 storm-1 stays open, since its script also starves the test itself. The nodes of `TestMassExpiryOnCrowdedCoresCostsNoSession` are not confined, so their shards can leave in the same way.
