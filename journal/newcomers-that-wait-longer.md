@@ -1,6 +1,6 @@
 # Newcomers that wait longer between dials
 
-> Area: overload. Status: current. Result: Not adopted. A newcomer that waits up to 40 s between dials quietens a collapsed link, but starts few more clients, and sleeps on for over 20 s once the link is sound.
+> Area: overload. Status: current. Result: Not adopted. A newcomer that waits up to 40 s between dials quietens a collapsed link, but starts few more clients, and can sleep on for 30 s once the link is sound.
 
 ## The problem
 
@@ -43,10 +43,10 @@ The dial options have nothing to change. gRPC gives a silent dial 20 s, and they
 | 4,000 of the module; links of 600 until 25 s, then 2,000 | Ready at 30; 40; 70 s | 850; 2,024; 3,997 | 1,382; 2,830; 3,998 | 1,189; 2,230; 3,966 |
 | | Sessions lost | 365 | 210 | 315 |
 | `recovery:module` | Settled after; not ready 30 s after | 3 s; 0 | **24 s; 7** | 2 s; 0 |
-| `recovery:drill` | Full pace after | [See here](past-saturation-at-0.6.0.md) | **23 s** | |
+| `recovery:drill` | Full pace after | 23 and 28 s | 23 s | |
 | All machines dark, in the pilot's test | One that is back is found within | 1 s | **Up to 40 s** | 1 s |
 
-So today's clients do get out of the collapse, at over 100 starts a second, as soon as the links carry a third of the arrivals.
+The drill already pauses for up to 32 s after three dials that time out, so its patch changes little there. Today's module does get out of the collapse, at over 100 starts a second, as soon as the links carry a third of the arrivals.
 
 ## The choice
 

@@ -13,6 +13,7 @@ Written by `scripts/index-journal.py`.
 | [What a node does when its network is full](../full-network.md) | A node times the queue on its link; see one design for overload | superseded |
 | [Distance and jitter are not overload](../longer-paths.md) | Discounting a level delay was removed, since a full queue that drops packets is level too | rejected |
 | [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |
+| [Newcomers that wait longer between dials](../newcomers-that-wait-longer.md) | Not adopted. A newcomer that waits up to 40 s between dials quietens a collapsed link, but starts few more clients, and sleeps on for over 20 s once the link is sound | current |
 | [One window for a handshake and its start](../one-window.md) | A client waits before its handshake, in one line, and the window is back 3 s after a shortage, not 18 | current |
 | [The overload rules of 0.5.0](../overload-rules-of-0.5.0.md) | Every threshold of admission, event delay, shedding, credit and memory, as released. One window and placement have replaced those of admission and shedding | superseded |
 | [One design for overload](../overload.md) | Three queueing delays decide when events, new clients and writes wait | current |
@@ -23,6 +24,6 @@ Written by `scripts/index-journal.py`.
 | [Slow nodes, among five or sixty](../slow-nodes.md) | A node that is slower than most leaves newcomers to the others, and running clients move only where they are served late. A starved voter's p99 falls by over a third. Ten times the load still collapses | current |
 | [Storms with memory or history short](../storms-short-of-memory-or-history.md) | The storm model limits memory and history too, and found no bug | current |
 | [Limits for tenants](../tenants.md) | Users and prefixes have limits, and sessions have a reserve beyond the quota | current |
-| [Counting the tuned numbers of `flow`](../tuned-numbers.md) | `flow` has 105, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned | current |
+| [Counting the tuned numbers of `flow`](../tuned-numbers.md) | `flow` has 109, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned | current |
 | [Watches that fall behind slow the writers](../watches-slow-writers.md) | Under Kubernetes' overload, the p99 of events falls from 9.6 s to 0.6 s | current |
 | [Write credit](../write-credit.md) | One credit, returned at apply, replaces six limits on writes | current |

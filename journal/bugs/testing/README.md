@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [Deferred clients were not counted as waiting](deferred-clients-were-not-counted.md) | `tidewater_connections_waiting` now includes those that a slow node defers, which ends a race in five tests of a full link | current |
 | [The differential test failed on new seeds, and its seeds did not repeat](differential-mismatches.md) | No answer was wrong. Two differences from etcd were intended, and an edge chose another of two errors | current |
 | [The drill deleted other people's keys](drill-deleted-keys.md) | The drill deletes only its own keys | current |
 | [The drill's Go-like client raised false alarms in partitions](drill-false-alarm.md) | The Go-like client now reopens its renewal stream and each watch stream separately | current |
