@@ -13,10 +13,11 @@ Written by `scripts/index-journal.py`.
 | [What a node does when its network is full](../full-network.md) | A node times the queue on its link; see one design for overload | superseded |
 | [Distance and jitter are not overload](../longer-paths.md) | Discounting a level delay was removed, since a full queue that drops packets is level too | rejected |
 | [One memory budget](../memory.md) | All buffers for clients draw on one budget | current |
-| [Newcomers that wait longer between dials](../newcomers-that-wait-longer.md) | Not adopted. A newcomer that waits up to 40 s between dials quietens a collapsed link, but starts few more clients, and sleeps on for over 20 s once the link is sound | current |
+| [Newcomers that wait longer between dials](../newcomers-that-wait-longer.md) | Not adopted. A newcomer that waits up to 40 s between dials quietens a collapsed link, but starts few more clients, and can sleep on for 30 s once the link is sound | current |
 | [One window for a handshake and its start](../one-window.md) | A client waits before its handshake, in one line, and the window is back 3 s after a shortage, not 18 | current |
 | [The overload rules of 0.5.0](../overload-rules-of-0.5.0.md) | Every threshold of admission, event delay, shedding, credit and memory, as released. One window and placement have replaced those of admission and shedding | superseded |
 | [One design for overload](../overload.md) | Three queueing delays decide when events, new clients and writes wait | current |
+| [Past saturation at 0.6.0](../past-saturation-at-0.6.0.md) | Goodput holds to four times capacity, and a crowd costs our clients no session. Ten times capacity, etcd's client on weak links, the drill's recovery and the count of tuned numbers miss their targets | current |
 | [Past saturation, and on one machine, after admission, placement and longer leases](../past-saturation-with-one-window.md) | Goodput holds to four times capacity and our clients lose few sessions. Ten times capacity still collapses, and etcd's client still loses sessions on weak links | current |
 | [One rule for placing clients](../placement.md) | Lines follow each node's pace, from one budget. A sick node stops by permit, but a link that collapses still costs stock clients' sessions | current |
 | [A line before an idle shard](../reopening-admission.md) | An idle shard with a line before it opens places quickly. One window has replaced it | superseded |
