@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [Clients that never pause kept others out](busy-clients-kept-others-out.md) | All of 500 such clients are served within 15 s on a shared core, where about 100 were not | current |
 | [Calls kept gigabytes outside the memory budget](calls-kept-uncounted-memory.md) | A request is charged for its decoded size before it is decoded | current |
 | [A fleet that filled the voters' links lost its sessions](full-link-lost-sessions.md) | The discount for level delay is gone, and lost packets shrink the window | current |
 | [A line of handshakes could take every descriptor](handshake-line-took-every-descriptor.md) | Newcomers that wait for a handshake give way while fewer than 2% of the connections are free | current |
