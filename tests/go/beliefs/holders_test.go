@@ -97,6 +97,8 @@ func TestRuleOfHolders(t *testing.T) {
 	scenarioOnBothPaths(t, "newer instance", func(t *testing.T, member client) {
 		s := member.site(t)
 		s.join("KEY=instance")
+		// A start that is still being repeated would rightly take the key.
+		s.state()
 		has := func(key, value string) bool {
 			kvs := s.do(clientv3.OpGet(key)).Get().Kvs
 			return len(kvs) == 1 && string(kvs[0].Value) == value
