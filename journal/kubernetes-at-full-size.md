@@ -1,6 +1,6 @@
 # Kubernetes' loads beside etcd
 
-> Area: performance. Status: current. Result: It holds 98,000 node leases a second, ten times etcd, and real API servers at 5,000 nodes lose nothing. Watch lag, disk writes and renewals miss their targets.
+> Area: performance. Status: current. Result: It holds 98,000 node leases a second for 4 s, ten times etcd, and real API servers at 5,000 nodes lose no acknowledged write. Watch lag, disk writes and renewals miss their targets.
 
 ## Method
 
@@ -10,10 +10,10 @@
 
 | Row | Target | Tidewater | etcd | Met |
 |---|---|---|---|---|
-| Watch lag, p99, for 15 s at twice the rate held, with the members on two cores. Quiet | 1 s | 1.25 s and 2 errors, at 22,300 writes a second | 0.82 s, at 5,400 | No |
+| Watch lag, p99, for 15 s at twice the rate held, with the members on two cores. Quiet | 1 s | 1.25 s and 2 errors, at 22,300 writes a second with a p99 of 3.4 s | 0.82 s, at 5,400 with 1.3 s | No |
 | Ten API servers fill their caches at 100 MB/s each, during 1,000 pod writes a second. Busy | 10 GB | 3 GB: all in 31 s, with a write p99 of 0.18 s | All in 36 s; 9.4 s, and 1,726 writes timed out | At 3 GB |
 | Disk writes for each byte of pods | 2.5 | 4.6 | 2.6 | No |
-| Node leases a second, held for 4 s, with three members on 24 cores. Quiet | 100,000 | 98,388 of 100,000 offered, with a write p99 of 73 ms | 9,804 of 10,000; 215 ms | Held; 101,614 at most |
+| Node leases a second, held for 4 s, with three members on 24 cores. Quiet | 100,000 | 98,388 of 100,000 offered, with a write p99 of 73 ms | 9,804 of 10,000; 215 ms | Only by the 97% rule; 101,614 at most |
 | Ready after a power cut, one member; all listed. Busy | 32 GB in 3 s | 3 GB: 1.1 s; 16 s | 12.7 s; 34 s | At 3 GB |
 | etcd's benchmark of renewals, a second, with 10, 100 and 1,000 clients. Quiet | Twice etcd | 5,499; 38,156; 93,044 | 12,108; 46,177; 56,721 | No |
 
@@ -33,7 +33,7 @@
 
 A second run of Tidewater had three API servers, and 6,026 pods after 150 s. Its slowest writes were 0.41 and 0.57 s, and one failed at each kill, when the API server's connections to that member broke. After the power cut it was ready in 1.1 s, and pods were listed in 6.1 s. One election came 8 ms after the kill was seen. In the other the starved process took 0.6 s to close its sockets, which may also explain the 2.1 s above.
 
-No pod or acknowledged write was lost, and no API server logged `no leader`. The power cut kills every program and drops restart notes and the page cache. Unsynced writes survive it.
+After the power cut, the pods were no fewer than before, the probe's last acknowledged write was there, and no API server logged `no leader`. The power cut kills every program and drops restart notes and the page cache. Unsynced writes survive it.
 
 ## What stands in the way
 

@@ -15,7 +15,7 @@ Written by `scripts/index-journal.py`.
 | [The figures that were published with 0.5.0](../figures-published-with-0.5.0.md) | Every figure of that manual, with its build and method; most are from earlier builds | current |
 | [Full-size runs of format 4](../full-size-runs-of-format-4.md) | Full-size runs of the changes between 0.3.0 and 0.4.0 | superseded |
 | [A blip with real Go clients](../go-fleet.md) | Plays the blip with etcd's real Go client, which dials every endpoint | current |
-| [Kubernetes' loads beside etcd](../kubernetes-at-full-size.md) | It holds 98,000 node leases a second, ten times etcd, and real API servers at 5,000 nodes lose nothing. Watch lag, disk writes and renewals miss their targets | current |
+| [Kubernetes' loads beside etcd](../kubernetes-at-full-size.md) | It holds 98,000 node leases a second for 4 s, ten times etcd, and real API servers at 5,000 nodes lose no acknowledged write. Watch lag, disk writes and renewals miss their targets | current |
 | [Three load shapes from other stores' bug reports](../load-shapes.md) | Watches share round trips under logins, credit follows the path, and a quiet node frees memory | current |
 | [The full-size drill after the redesign](../one-machine.md) | Every run of the full-size drill after the redesign | superseded |
 | [The packets of a stock blip, by kind](../packets-of-a-stock-blip.md) | Starts and TCP's acknowledgements are most of them, so no rule for events brings etcd's client to 0.5 s on these machines | current |
