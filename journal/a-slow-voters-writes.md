@@ -51,19 +51,34 @@ With the leader 0.1 s behind or less, early credit alone leaves none.
 
 At 0.7 s of lag, 12,319 were acknowledged without early credit and all with it.
 
+A flood went through the same follower while the leader was killed, while the other two voters were paused for 4 s, and under a leader of 0.5.0. No credit was in use afterwards, and no session was lost.
+
 ## At 400,000, and the share of the rate
 
 **With that change a failover with `Attach` passed all 16 checks,** though one follower lost half of its CPU and lagged by up to 2.2 s. One with the stock start failed 1.2% of the puts, on voters of which two lost a quarter of their CPU. No follower queued. But the new leader kept 7,000 to 9,000 calls for 7 s, mostly with no lag, until the rate was lifted.
 
 The rate was at its floor of 94 MB/s, and the cluster wrote about 57. Each voter's share was 4.1 to 4.7 MB/s, which is just what its clients wrote, so a backlog never drained. The edges held 77 MB/s and used about half.
-A share grows only while the part that follows demand is more than all nodes write, and that part was half, or 47 MB/s. **It is now three quarters.** A voter's share in MB/s, period by period, counted:
+A share grows only while the part that follows demand is more than all nodes write, and that part is half, or 47 MB/s. [Three quarters](patches/three-quarters-by-demand.patch) was tried. A voter's share in MB/s, period by period, counted:
 
 | Divided equally | From 4.1 | From 2.0 |
 |---|---|---|
 | Half | 4.3, 4.5, 4.5, 4.5 | 2.6, 3.1, 3.5, 3.8 |
-| **A quarter** | 5.5, 7.2, 8.5, 10.4 | 3.0, 4.3, 5.9, 7.2 |
+| A quarter | 5.5, 7.2, 8.5, 10.4 | 3.0, 4.3, 5.9, 7.2 |
 
-The price is that a flood elsewhere leaves a node that writes much a quarter of an equal share at least, where it was half. This second change came after both runs. A higher floor would have done too, but would let a flood lengthen the replay after a power cut.
+That was never run at 400,000. A higher floor would have done too, but would let a flood lengthen the replay after a power cut.
+
+**It stays at half.** Beside a flood, three quarters leaves a node that begins to write more only a quarter of an equal share. The manual of 0.5.0 promises half, and real processes showed the loss.
+
+Three voters and twelve edges shared eight cores of a busy machine. Every node had a quiet client, with 60 puts and 5 renewals a second. Two voters and three edges were flooded with values of 256 KiB, so the leader set a rate.
+After 6 s of that, a service on another edge began to put 5 MB a second, and 2,000 instances each took a lease and put a key on yet another. Each cell has two runs, in ms.
+
+| Divided equally | The service's p50 | Its slowest | The starts' p50 | A quiet edge's window |
+|---|---|---|---|---|
+| Half (`9e1f69f9`, then this code) | 64, 65 | 1,027, 420 | 445, 456 | 559 KB |
+| A quarter | 854, 1,286 | 1,520, 2,030 | 798, 953 | 284 KB |
+| Whichever gives the node more | 591, 367 | 1,245, 813 | 938, 425 | 559 KB |
+
+No quiet put or renewal failed in any run, but a write is refused once it has waited 2 s. The third form keeps the window and restores only part of the rest. Its shares can also add up to a quarter more than the whole.
 
 ## Options that lost
 
@@ -81,4 +96,5 @@ All were reasoned.
 
 - The puts that used to fail now reach every voter's apply, so a follower that was full will lag a little more, and the expiry may be later.
 - A connection has 10,000 calls at most, so one that writes 7,500 a second still queues at its client beyond a lag of 1.3 s.
+- A voter whose share of the rate is just what its clients write drains a backlog only when the rate is lifted. That failed the 1.2% above. Lending out only the rate that nobody uses might cure it at no cost beside a flood, and is untried.
 - In one run no voter lagged, and puts still queued. A voter that had lost a quarter of its CPU was late with its checkpoints, and the leader set a rate. Its floor follows the number of leases, which is still small early in a first start.

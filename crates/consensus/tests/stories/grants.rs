@@ -105,7 +105,7 @@ fn among_many_writers_the_busiest_gets_the_largest_share() {
         cluster.run(100 * MS);
     }
     let parts = [REPLICA, LAST_REPLICA].map(|id| cluster.core(id).grant().nodes);
-    assert_eq!(parts, [16, 5], "equal shares would be eighths");
+    assert_eq!(parts, [12, 5], "equal shares would be eighths");
 }
 
 #[test]

@@ -489,3 +489,40 @@ fn credit_comes_back_early_only_for_a_nodes_own_lag_in_a_large_fleet_and_within_
     assert_eq!(written_unapplied(400_000, endless, endless), 2);
     assert_eq!(written_unapplied(400_000, none, none), 2);
 }
+
+#[test]
+fn each_loan_comes_back_once_however_the_grant_changes_and_in_any_order() {
+    let start = Instant::now();
+    let (mut credit, flooder) = (Credit::new(Tuning::DEFAULT, start), Flow::default());
+    let mut queues = [(); 3].map(|()| FairQueue::new(fair_queue::Tuning::DEFAULT));
+    let (mut loans, mut most_early) = (Vec::<Loan>::new(), 0);
+    for step in 0..3000 {
+        let now = start + 10 * step * MS;
+        credit.set_grant(Grant {
+            fleet_size: [400_000, 100_001, 100_000][step as usize / 170 % 3],
+            lag: Lag {
+                shared: step / 23 % 4 * 70 * MS,
+                own: step / 31 % 5 * 400 * MS,
+            },
+            ..Grant::default()
+        });
+        for (shard, queue) in queues.iter_mut().enumerate() {
+            if queue.is_empty() {
+                (0..40).for_each(|_| queue.push(&flooder, (), 40_000, now).unwrap());
+            }
+            loans.extend(credit.take_round(shard, queue, now).map(|(loan, _)| loan));
+        }
+        if step / 500 % 2 == 1 && !loans.is_empty() {
+            credit.repay(loans.swap_remove(step as usize * 7 % loans.len()), now);
+        }
+        let out = loans.iter().map(|loan| loan.weight).sum::<u64>();
+        assert_eq!(credit.gauges().lent + credit.returned_early, out);
+        most_early = most_early.max(credit.returned_early);
+    }
+    assert!((15 * MIB..=16 * MIB).contains(&most_early), "{most_early}");
+    for loan in loans {
+        credit.repay(loan, start + 30_000 * MS);
+    }
+    assert_eq!((credit.gauges().lent, credit.returned_early), (0, 0));
+    assert!(credit.writes_out.values().all(|&out| out == 0));
+}
