@@ -27,7 +27,7 @@
 | No case of the search stays overloaded | **Seven of eight seeds** settled within 0 to 14 s. Seed 2 took 23 s, against 20. Seeds 1 and 3, which have silent replicas, cost etcd's client 179 and 215 sessions. Seed 4 had an election |
 | The search fails on `25792395` | **Yes, narrowly.** With the same drill, seed 6 took 22 s there and 8 s on `9e1f69f9`. That release passes seed 2, in 13 s, and seeds 1, 3 and 8 |
 | 40,000 real clients on separate machines | [Those runs](the-restart-with-one-window-and-attach.md) lost no session, and have the table of where the time goes. They are from before [the rules for slow nodes](slow-nodes.md). Two silent voters were played only with the module |
-| At most 59 tuned numbers | **Missed:** [110](tuned-numbers.md), from 117 |
+| At most 59 tuned numbers | **Missed:** [109](tuned-numbers.md), from 117 |
 
 ## What stands in the way
 

@@ -1,6 +1,6 @@
 # Counting the tuned numbers of `flow`
 
-> Area: overload. Status: current. Result: `flow` has 110, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
+> Area: overload. Status: current. Result: `flow` has 109, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned.
 
 ## The method
 

@@ -25,6 +25,6 @@ Written by `scripts/index-journal.py`.
 | [Slow nodes, among five or sixty](../slow-nodes.md) | A node that is slower than most leaves newcomers to the others, and running clients move only where they are served late. A starved voter's p99 falls by over a third. Ten times the load still collapses | current |
 | [Storms with memory or history short](../storms-short-of-memory-or-history.md) | The storm model limits memory and history too, and found no bug | current |
 | [Limits for tenants](../tenants.md) | Users and prefixes have limits, and sessions have a reserve beyond the quota | current |
-| [Counting the tuned numbers of `flow`](../tuned-numbers.md) | `flow` has 110, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned | current |
+| [Counting the tuned numbers of `flow`](../tuned-numbers.md) | `flow` has 109, from 117. The aim of 59 is missed, and needs memory, credit and sealing redesigned | current |
 | [Watches that fall behind slow the writers](../watches-slow-writers.md) | Under Kubernetes' overload, the p99 of events falls from 9.6 s to 0.6 s | current |
 | [Write credit](../write-credit.md) | One credit, returned at apply, replaces six limits on writes | current |
