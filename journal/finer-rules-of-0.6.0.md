@@ -212,3 +212,64 @@ Each address of a name counts as a node. Clients also learn the members and a fe
 `--edge-memory-bytes` is a quarter of the edge's memory by default. Half of it is for keys, and one range may take half of that. When they are full, the edge drops the keys that were read least lately, and passes those reads on. Watches need no keys, but keep them while half of that room is free. A quarter is for recent changes, and a quarter, or 16 MiB if that is more, for replies that it passes on. A longer reply fails with OutOfRange. One watched revision may briefly take 64 MiB more, and a longer one makes the edge fetch its keys again. A source keeps up to 128 MiB of recent changes for its edges.
 
 Besides, each single key that an edge follows takes about 750 B there and 500 B on its source. For reads it follows one for each 2 KiB of the setting, up to 262,144, or an eighth as many ranges. It passes further reads on.
+
+## Overload
+
+[The rules of 0.5.0](overload-rules-of-0.5.0.md) have more on credit and memory.
+
+1. Consensus, on threads of a higher priority.
+2. Work that a shard has begun. Sockets queue to be read, 32 at a time, so a call waits for a backlog once. A connection's waiting calls resume for 1 ms at a time.
+3. Renewals, health checks and the calls of admitted clients, as they are read.
+4. Work that can wait. After each *pass* over the above, a shard gives a few turns to connections that are owed events, and a few to
+   [new clients](../docs/overload.md#admission). So renewals stay prompt, and the rest share what is left.
+5. The parts of long messages, 32 at a time. On a full shard they still get an eighth of its time.
+6. Reading for catch-ups and large lists, on threads of a lower priority.
+
+| When | Brief event delay; long one |
+|---|---|
+| There is room | None |
+| Clients are starting | 160 ms, or less for just a few |
+| A queue stands on the shard, and it is busy 75 to 100% of the time | None; up to 3 s |
+| 3 to 20 ms stands on the link | Up to 3 s; 3 s from 6 ms on |
+
+**Event delay.** Socket writes are most of the cost, so a connection's events wait to share one, or leave sooner with a renewal's answer.
+
+| Events | Delay |
+|---|---|
+| On a key with one or two watches on the shard, such as a lock's predecessor | None |
+| On a single key that is leased or deleted, or that has nine tenths of the audience of the shard's most watched key. Those that Lock and Election calls wait for | Brief |
+| Others, on a *patient* stream: a Watch call with the metadata `tidewater-patient: 1` | 3 s, even on a calm node |
+| Others, on a connection with over four watches, if it has a session or over 128 connections wait | Long |
+| The rest | Brief |
+
+A key's first unsent change decides its delay. A small audience hardly waits unless it is patient, since 128 deliveries in each delay may go early. Progress requests are answered at once. If a burst of events to hundreds of a shard's clients makes a queue of 10 ms on the link, later ones are spread over 0.4 to 1 s. That fades within minutes.
+
+| Metric, after `tidewater_` | Shows |
+|---|---|
+| `network_queue_seconds`, `shard_queue_seconds`, `apply_lag_seconds` | The three queues |
+| `shard_busy_percent`, `event_hold_seconds`, `watch_lag_seconds` | The busiest shard, the long event delay, and how late the oldest event is beyond any wait for a renewal |
+| `start_pace`, `call_delay_seconds` | Starts a second, and the mean sum of the three queues, which also shows a CPU that is withheld in slices |
+| `deference_seconds`, `moves_asked_total`, `loses_packets`, `stopped` | What [placement](../docs/overload.md#placement) does |
+
+| The window | When |
+|---|---|
+| Grows as starts end | Nothing below holds. It remembers no shortage for over 2 s |
+| Is at most 32 | Apply, or an edge's source, is 250 ms behind |
+| Shrinks, to about 6 | Over 30 ms stands on the link, beyond up to 30 ms that stands while hardly anyone starts. Or the shard is 250 ms behind |
+| Shrinks, to 1 | The link has a queue, and over 2% of the packets to starting clients are repeats |
+
+| A node that | Asks to move |
+|---|---|
+| Has a longer wait, at its own measured pace, than even lines would give, by a fifth and 0.25 s | The clients in line that make it longer, if they declare `moves` or check health as they wait. One of ours leaves before its handshake, since its [knock](../docs/clients.md#when-to-move) is reset |
+| Is *slow:* its call delay is over the others' median by a fifth and 20 ms | Newcomers, unless the quick nodes have 1.4 times the mean of sessions. It holds greetings for up to 1.8 s, and resets knocks |
+| Has had over 1.2 times the mean of sessions for 5 s, and has no line | 1% of them a second, or 5% if it loses packets, down to 1.1 times. Slow nodes are left out of the mean |
+| Has been slow for 5 s, with over 100 ms from its shards and link alone | 1 to 5% of its sessions a second, until it is in time |
+| Is sick or out of touch | Everyone whom it can |
+
+| Sick means | It also |
+|---|---|
+| It repeats a tenth of its packets to the average live client, for 4 s if it has over 128 sessions, and has at most 1.4 times the mean of sessions | Resets connections whose packets are stuck. It tries again after 20 s, and twice as late after each relapse, up to 320 s |
+| A voter has much worse links than another, or is paused again and again | |
+| A replica or an edge has lagged by 0.5 s for a second, or an edge was paused again and again, in the last 20 s | Feeds no others, and the lease clock does not slow for it |
+
+Clients repeat a renewal every 500 ms until it is answered. If each repeat were logged, nodes that lag would multiply every node's work. So while rounds take over 300 ms, a shard leaves out a lease whose earlier [slack](../docs/guarantees.md#p7-leases-never-expire-early) should outlast the round, and looks it up afterwards. It answers if the lease is gone or has a TTL and 150 ms left, and otherwise logs the renewal after all.
