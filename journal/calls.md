@@ -9,7 +9,7 @@ Page faults had once been a quarter of a new node's burst.
 
 ## Where a shard's time goes
 
-The [benchmark of one shard](../docs/internals/benchmarks.md#smaller-benchmarks), without LTO, on a machine with several times more work than cores.
+The [benchmark of one shard](../docs/internals/testing.md#smaller-benchmarks), without LTO, on a machine with several times more work than cores.
 One profile of each, before the changes below.
 
 | Share of a shard | Burst | Blip |

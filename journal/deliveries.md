@@ -5,7 +5,7 @@
 ## The problem
 
 An instance of a blip cost a shard 4.5 ms, against a counted floor of 2.2 and a toy server's 2.6 to 3.5. The drill's
-noise hides steps of a few percent, so the [benchmark of one shard](../docs/internals/benchmarks.md#smaller-benchmarks) came first. It gave
+noise hides steps of a few percent, so the [benchmark of one shard](../docs/internals/testing.md#smaller-benchmarks) came first. It gave
 99 writes, 160 KB, 325 events and 750 allocations for an instance, close to what had been counted.
 
 ## Each step by itself

@@ -165,7 +165,7 @@ The journal has [every run](shard-cost.md), and how that build differs from what
 
 ## A fault at the peak
 
-[`scripts/bench-fault.py`](../docs/internals/benchmarks.md#a-fault-at-the-peak): 10,000 real Go clients and five nodes of 2 cores, on one machine with 32 AMD EPYC cores, built without LTO.
+[`scripts/bench-fault.py`](../docs/internals/testing.md#a-fault-at-the-peak): 10,000 real Go clients and five nodes of 2 cores, on one machine with 32 AMD EPYC cores, built without LTO.
 No session was lost. Steal was under 5% in the runs of `23c336a` and `d0e4c37`.
 
 etcd's client, unchanged. Three runs of each build, alternately:
@@ -197,7 +197,7 @@ A † marks a run of `7f491ca`. The others, and these single runs, are of `23c33
 
 ## On separate machines
 
-Five voters of 4 cores, with mutual TLS, and twenty machines of [real Go clients](../docs/internals/benchmarks.md#real-go-clients). At 40,000 each knows two nodes, since a node
+Five voters of 4 cores, with mutual TLS, and twenty machines of [real Go clients](../docs/internals/testing.md#real-go-clients). At 40,000 each knows two nodes, since a node
 has 20,000 descriptors. **The test network is a tunnel that takes about 1.3 of a loaded voter's cores,** a round trip takes 2 ms, and the hosts withheld
 up to half a core more, so the voters had little CPU to spare. Machines differ in speed. A ‡ marks a figure of 0.1.0 from another set of them.
 [The journal](go-fleet.md#a-second-sitting-on-separate-machines) has every run.

@@ -108,12 +108,12 @@ target/gofleet local -server target/release/tidewater -instances 18000 -data-key
 | How late the generator started an instance, p99 | 183 ms (221) | 139 ms (227) |
 | Steal | 3% (8) | 10% (10) |
 
-**The generator was short of CPU:** it had 17 cores, and [needs about 30](../docs/internals/benchmarks.md#on-several-machines) for this fleet. In the one run without steal, 0.4.0's ready p99 was 0.86 s.
+**The generator was short of CPU:** it had 17 cores, and [needs about 30](../docs/internals/testing.md#on-several-machines) for this fleet. In the one run without steal, 0.4.0's ready p99 was 0.86 s.
 A fleet of 40,000 real clients was not run on 0.4.0.
 
 ## A fault at the peak
 
-10,000 real Go clients start over 15 s, against nodes of 2 cores that hold 100,000 keys. [The fault](../docs/internals/benchmarks.md#a-fault-at-the-peak) comes 6 s into the blip.
+10,000 real Go clients start over 15 s, against nodes of 2 cores that hold 100,000 keys. [The fault](../docs/internals/testing.md#a-fault-at-the-peak) comes 6 s into the blip.
 A *silent* node has all its packets dropped for 11 s, like a machine that has lost its network.
 
 ```sh
@@ -365,7 +365,7 @@ Unlike [a blip](../docs/drill.md), the starts have no dead fleet and no backgrou
 | 1,000,000 | 1.7 | 1, **missed** | 11.5 | 1, **missed** | 0 |
 | 1,000,000, with `--auth --limits`, on the earlier build `0e531d1` | 6.1 | 1.2, **missed** | 26.9 | 1.2, **missed** | 233,765 |
 
-These are the core's figures, from [the player](../docs/internals/benchmarks.md#the-player), with no real clients: three voters of eight cores on a 32-core AMD EPYC virtual machine, 128 MB of data,
+These are the core's figures, from [the player](../docs/internals/testing.md#the-player), with no real clients: three voters of eight cores on a 32-core AMD EPYC virtual machine, 128 MB of data,
 build `143740b3` without LTO, one run each. No session was lost.
 
 | `player --instances` | Ready p99 | The last dead lease is late by |
@@ -381,7 +381,7 @@ With 2 GB of data, build `3810cd1b` gave 0.20 and 2.7 s at 400,000 on voters of 
 
 Under the player, with 2 GB and no clients of its own, a voter peaks at 3.9 GiB for 400,000 instances and 6.5 GiB for a million.
 
-Each node's disk needs [two and a half times the data, 1 GB of log, and history](../docs/internals/storage.md#the-data-folder), which takes up to 32 GiB by default. With 2 GB of data that is 40 GB.
+Each node's disk needs [two and a half times the data, 1 GB of log, and history](../docs/internals/node.md#the-data-folder), which takes up to 32 GiB by default. With 2 GB of data that is 40 GB.
 
 A larger node starts clients faster in proportion to its cores. One node alone took this long to get 19,000 instances ready,
 in `drill burst --nodes 1 --instances 19000 --data-keys 100000 --warm-up 12 --cores-per-node N` on loopback, built without link-time optimization, as recorded at `0e842e6`:
@@ -408,7 +408,7 @@ Each client takes a descriptor, and that machine allowed 20,000, so no node has 
 
 That is one node of 4 cores, built without link-time optimization, as recorded at `7eb5278`. A survey and an election add 0.05 s once the last voter has opened its log.
 A virtual machine whose host has yet to give it memory may take 0.6 s longer.
-With one voter of five dark the survey and election take about 0.4 s, during which the node loads. [Measuring](../docs/internals/benchmarks.md#smaller-benchmarks) has the benchmark.
+With one voter of five dark the survey and election take about 0.4 s, during which the node loads. [Measuring](../docs/internals/testing.md#smaller-benchmarks) has the benchmark.
 
 # The time of `join`
 
@@ -495,7 +495,7 @@ With 2,000,000 keys of 1 KiB and two surviving replicas, both voted 8.5 s after 
 
 # The freeze guard
 
-etcd's Go client, unchanged, in [`scripts/bench-fault.py`](../docs/internals/benchmarks.md#a-fault-at-the-peak). Each cell is one run: the slowest start, the leadership lag, and the sessions lost.
+etcd's Go client, unchanged, in [`scripts/bench-fault.py`](../docs/internals/testing.md#a-fault-at-the-peak). Each cell is one run: the slowest start, the leadership lag, and the sessions lost.
 
 | Instances | Silent nodes | Process frozen, guard running | Packets dropped | Packets dropped, behind that proxy |
 |---|---|---|---|---|

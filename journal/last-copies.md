@@ -47,7 +47,7 @@ It started up to 15 threads for each batch of entries and showed no gain, so it 
 
 ## The simulator
 
-100,000 seeds from 4000000 passed on `c7ad885`. Seed 4112664 failed there and on `a58ba54`: a lone voter's log was damaged twice, and it began again at term 0. The second damage took the only sign of the first, which is the silent rollback that [storage](../docs/internals/storage.md#recovery) states and that reckless seeds are meant to leave out. Their rehearsal compared only the lengths of the two logs. It now also requires that a lost tail still shows.
+100,000 seeds from 4000000 passed on `c7ad885`. Seed 4112664 failed there and on `a58ba54`: a lone voter's log was damaged twice, and it began again at term 0. The second damage took the only sign of the first, which is the silent rollback that [storage](../docs/internals/node.md#recovery) states and that reckless seeds are meant to leave out. Their rehearsal compared only the lengths of the two logs. It now also requires that a lost tail still shows.
 
 The other 49,999 from 4100000 passed on `a58ba54`. Of 25,000 from 4200000 on `6335611`, one failed.
 

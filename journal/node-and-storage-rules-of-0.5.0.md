@@ -2,7 +2,7 @@
 
 > Area: storage. Status: current. Result: The rarer cases of identity, checkpoints, full disks and recovery, as released.
 
-[Inside a node](../docs/internals/node.md) and [Storage](../docs/internals/storage.md) have the design. These are the details of `25792395`.
+[Inside a node](../docs/internals/node.md) and [Storage](../docs/internals/node.md#storage) have the design. These are the details of `25792395`.
 
 ## Threads
 
@@ -86,7 +86,7 @@ three heartbeats for which the survey waits for stragglers.
 
 ## Checkpoints
 
-A checkpoint is an [index of every key, and runs of values](../docs/internals/storage.md#formats). One is due when the
+A checkpoint is an [index of every key, and runs of values](../docs/internals/node.md#formats). One is due when the
 log since the last would take 0.4 s to read at 125 MiB/s and to replay: about 75,000 puts of 256 bytes,
 or 35,000 of 1 KiB, or their like in renewals, expiries, keys that are compared and values that `ignore_value` keeps. An index that takes several times as long to read is
 written that much less often. So is that of a large fleet, counted at the recent peak of its leases: the period is 1.2 s for 100,000, 2 s from 170,000 to 400,000, and 12 s for a million. `--snapshot-count` can lower the period. The members take turns, a

@@ -2,7 +2,7 @@
 
 > Area: testing. Status: current. Result: Plays a fleet's writes against real voters, with no client connections.
 
-A real fleet of 400,000 takes several hundred cores ([tenfold.md](tenfold.md)), and the apply benchmark has no consensus, credit, lease clock or faults. [The player](../docs/internals/benchmarks.md#the-player) lies between them. Nothing was changed for speed, so these runs are the baseline.
+A real fleet of 400,000 takes several hundred cores ([tenfold.md](tenfold.md)), and the apply benchmark has no consensus, credit, lease clock or faults. [The player](../docs/internals/testing.md#the-player) lies between them. Nothing was changed for speed, so these runs are the baseline.
 
 ## Where the player runs
 

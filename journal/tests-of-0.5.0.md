@@ -179,7 +179,7 @@ cargo run -p tidewater-storm --example replicas -- failover 4 # some scenarios, 
 
 Its nodes apply on one thread of a slow core, so 400,000 overload them, and the bounds ask only that they get through. A test also requires that the failover collapses if every repeated renewal is logged, as a real cluster did. No scenario may lose a session. Only the last has links and tiers, and another test requires that its fleet does not finish starting without the [rules for starved replicas](starved-replicas.md).
 
-The model leaves out lost packets, the expiry window, limits on descriptors and pacing by checkpoints. [The journal](storm-replicas.md) has its fit to real runs. [The player](../docs/internals/benchmarks.md#the-player) tests real voters at these sizes.
+The model leaves out lost packets, the expiry window, limits on descriptors and pacing by checkpoints. [The journal](storm-replicas.md) has its fit to real runs. [The player](../docs/internals/testing.md#the-player) tests real voters at these sizes.
 
 # The fault test
 
@@ -526,7 +526,7 @@ the TTL, or when an answer is 500 ms late and a health check then gets no reply 
 With `--go-client N` an instance behaves as etcd's Go client does instead. It dials up to N endpoints at once, with
 gRPC's backoff, and sends each call to the next node that has greeted it. A call gets 5 s and is then repeated. It
 checks no health, reads no hint, reopens each broken stream by itself, and gives its session up by its own clock. It sends neither `grpc-timeout` nor that
-client's bandwidth pings, so it costs a node less than [the real one](../docs/internals/benchmarks.md#real-go-clients).
+client's bandwidth pings, so it costs a node less than [the real one](../docs/internals/testing.md#real-go-clients).
 
 ## Workloads
 

@@ -2,7 +2,7 @@
 """Plays a blip of real Go clients on five local voters, with a fault at its peak.
 
 It prints gofleet's report and then one summary line, and exits with 1 if a check failed.
-Flags after `--` go to `gofleet play`, such as `-- -module`. See docs/internals/benchmarks.md.
+Flags after `--` go to `gofleet play`, such as `-- -module`. See docs/internals/testing.md.
 """
 
 import argparse

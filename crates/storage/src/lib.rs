@@ -3,7 +3,7 @@
 //!
 //! All of it is synchronous, starts no threads, and reads no clock outside `RealDisk`. The node's threads call it on
 //! a [`RealDisk`], and the simulator calls the same code on a disk in memory. Each part wants a
-//! folder of its own. `docs/internals/storage.md` describes the files and their repair.
+//! folder of its own. `docs/internals/node.md` describes the files and their repair.
 
 mod checkpoint;
 mod codec;

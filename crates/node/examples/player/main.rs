@@ -1,7 +1,7 @@
 //! Plays a fleet's writes through a blip against real voters, with no client sockets.
 //!
 //! `cargo run --release --example player -- --instances 400000`.
-//! `docs/internals/benchmarks.md` is the manual.
+//! `docs/internals/testing.md` is the manual.
 //!
 //! ```text
 //! player process                                      one process for each voter

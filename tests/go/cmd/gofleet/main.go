@@ -11,7 +11,7 @@
 //	gofleet sample -pid PID -metrics URL > node.jsonl                 on each node's machine
 //	gofleet report *.json
 //
-// docs/internals/benchmarks.md has the workloads, figures and checks.
+// docs/internals/testing.md has the workloads, figures and checks.
 package main
 
 import (

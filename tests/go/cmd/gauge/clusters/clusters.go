@@ -1,6 +1,6 @@
 // Package clusters compares five-node clusters of Tidewater, etcd and ZooKeeper, each through its
 // usual Go client. Every workload checks its answers.
-// docs/internals/benchmarks.md says how the stores differ.
+// docs/internals/testing.md says how the stores differ.
 package clusters
 
 import (

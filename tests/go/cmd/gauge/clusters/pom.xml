@@ -1,4 +1,4 @@
-<!-- Lists the ZooKeeper server for gauge's comparison of clusters. See docs/internals/benchmarks.md. -->
+<!-- Lists the ZooKeeper server for gauge's comparison of clusters. See docs/internals/testing.md. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>tidewater</groupId>
