@@ -5,7 +5,6 @@ package beliefs
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -103,10 +102,6 @@ func TestRuleOfRegistrations(t *testing.T) {
 			}))
 			s.join("KEY=" + key)
 			s.state()
-			// Java's join returns, as unlisted, while its second put is on the way.
-			for began := time.Now(); member == "java" && s.leaseOf(key) == 0 && time.Since(began) < patience/3; {
-				time.Sleep(poll)
-			}
 			return s.leaseOf(key) != 0
 		})
 	})

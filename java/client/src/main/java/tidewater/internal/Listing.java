@@ -2,9 +2,11 @@ package tidewater.internal;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tidewater.Registration;
+import tidewater.TidewaterException;
 import tidewater.wire.Compare;
 import tidewater.wire.KeyValue;
 import tidewater.wire.RequestOp;
@@ -19,6 +21,8 @@ final class Listing {
   private final ByteString key;
   private final ByteString value;
   private final Consumer<Listing> onSettled;
+  /** Is given the means to put again. */
+  private final BiConsumer<TidewaterException, Runnable> onRejected;
   /** Null unless the key is the lease's. */
   private volatile Roll.Vigil own;
   private volatile boolean isReplaced;
@@ -28,12 +32,14 @@ final class Listing {
   private boolean hasLooseCopy;
   private Batch putting;
 
-  Listing(Lease lease, Scope scope, ByteString key, ByteString value, Consumer<Listing> onSettled) {
+  Listing(Lease lease, Scope scope, ByteString key, ByteString value, Consumer<Listing> onSettled,
+      BiConsumer<TidewaterException, Runnable> onRejected) {
     this.lease = lease;
     this.scope = scope;
     this.key = key;
     this.value = value;
     this.onSettled = onSettled;
+    this.onRejected = onRejected;
   }
 
   /** May be called from any thread. */
@@ -95,7 +101,7 @@ final class Listing {
     putting =
         lease.transact(scope, List.of(putIf(Ops.changedAt(key, ifChangedAt))), answered, cause -> {
           hasLooseCopy |= putting.hasLooseCopy();
-          scope.retry("register again", cause, () -> put(ifChangedAt));
+          onRejected.accept(cause, () -> put(ifChangedAt));
         });
   }
 
@@ -109,7 +115,6 @@ final class Listing {
       return;
     }
     isReplaced = !isOwn;
-    onSettled.accept(this);
     if (isReplaced) {
       Loop.LOG.warning("another process has put " + Text.of(key));
       lease.roll.keep(
@@ -117,5 +122,6 @@ final class Listing {
     } else {
       own = lease.roll.keepOwn(scope, key, result, lease::owns, () -> put(0));
     }
+    onSettled.accept(this);
   }
 }

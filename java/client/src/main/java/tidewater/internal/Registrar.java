@@ -5,9 +5,11 @@ import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tidewater.Registration;
@@ -190,15 +192,18 @@ public final class Registrar {
     private final Lease held = lease;
     private final Scope lasting = attempt.child().endingWith(held.life);
     private final List<Listing> listings = new ArrayList<>();
+    /** The keys of which this term has yet to find out whose they are. */
+    private final Set<ByteString> unsettled = new HashSet<>(keys.keySet());
     private final Map<ByteString, Claim> claims = new LinkedHashMap<>();
     private final boolean isStart = !announced.isDone();
     private Batch batch;
     private boolean hasLooseCopy;
 
     Term() {
-      keys.forEach(
-          (key, value)
-              -> listings.add(new Listing(held, lasting, key, value, it -> settled.put(key, it))));
+      for (var key : keys.keySet()) {
+        listings.add(new Listing(held, lasting, key, keys.get(key),
+            it -> settle(key, it), (cause, again) -> rejected(lasting, cause, again)));
+      }
       if (isStart) {
         elections.forEach((name, value) -> claims.put(name, new Claim(held, name, value)));
       }
@@ -234,8 +239,21 @@ public final class Registrar {
       claims.values().forEach(claim -> claim.created(next.next(), batch.hasLooseCopy()));
       entered.putAll(claims);
       term = this;
-      announced.complete(null);
+      announceIfSettled();
       registered.fire();
+    }
+
+    private void settle(ByteString key, Listing listing) {
+      settled.put(key, listing);
+      unsettled.remove(key);
+      announceIfSettled();
+    }
+
+    /** A key that an older instance put during the start takes a second put. */
+    private void announceIfSettled() {
+      if (term == this && unsettled.isEmpty()) {
+        announced.complete(null);
+      }
     }
   }
 }
