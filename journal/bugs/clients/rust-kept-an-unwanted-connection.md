@@ -9,4 +9,8 @@ Its connection was then open and idle, and took a place on a node, until the cli
 
 The first guess was that the test counted its tasks before the session had opened its stream. That was wrong: a plain session's stream has no task.
 
-Ending a search now empties the channel. In 619 runs with a print at that line, it dropped 29 connections, and no run was left with a task too many. The test is unchanged.
+The first fix emptied the channel at the search's end. In 619 runs with a print at that line, it dropped 29 connections, and no run was left with a task too many. The test is unchanged.
+
+That left a gap: a dial that is running on another thread when it is aborted can still report. So the channel is now replaced, and a late report is dropped as it is sent.
+
+**Test.** `a_search_that_ends_closes_the_connections_that_nobody_took`, with the report before the end and after it.

@@ -266,8 +266,9 @@ impl Dialler {
     fn hang_up(&self, dials: &mut Dials) {
         self.search().end(&mut self.patience());
         dials.running.clear();
-        // A dial that has just succeeded would keep its connection open from there.
-        while dials.reports.try_recv().is_ok() {}
+        // A dial that has just succeeded, or does on another thread before it stops, would keep its
+        // connection open in the old channel.
+        (dials.reporter, dials.reports) = mpsc::unbounded_channel();
         dials.passed.clear();
         dials.waiting.clear();
         dials.has_tried_all = false;
@@ -507,5 +508,45 @@ impl Errand {
         };
         report(Report::MoreAddresses(others.iter().map(other).collect()));
         Ok(*first)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{copy, duplex, sink};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_that_ends_closes_the_connections_that_nobody_took() {
+        for is_reported_first in [true, false] {
+            let address = SocketAddr::from(([127, 0, 0, 1], 1));
+            let endpoint: Endpoint = address.to_string().parse().unwrap();
+            let dialler = Dialler::new(vec![endpoint.clone()], Options::default());
+            let (ours, mut nodes) = duplex(4096);
+            let connection = Connection::over(ours, &endpoint, &dialler.options).await;
+            let found = Found {
+                connection: connection.unwrap(),
+                address,
+                round_trip: Duration::ZERO,
+                took: Duration::ZERO,
+                must_be_in: None,
+            };
+            let order = (dialler.search()).poll(Instant::now(), &mut dialler.patience());
+            let Some(Order::Dial { id, .. }) = order else {
+                panic!("a search begins with a dial");
+            };
+            let reporter = dialler.dials.lock().await.reporter.clone();
+            let report = move || _ = reporter.send((id, Report::Ended(Ok(found))));
+            if is_reported_first {
+                report();
+                dialler.end_search();
+            } else {
+                dialler.end_search();
+                report();
+            }
+            let closed = timeout(GREETING_TIMEOUT, copy(&mut nodes, &mut sink())).await;
+            assert!(closed.is_ok(), "reported first: {is_reported_first}");
+        }
     }
 }
