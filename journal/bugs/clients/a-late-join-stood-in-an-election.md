@@ -11,4 +11,6 @@ Over etcd's API a late copy has the same lease and key as its repeat, and change
 The candidacy's name is random and was never used, so deleting it is always safe. The session now follows those names, and reads them after each move.
 Only an instance with an unanswered join pays for that. One that leaves or dies first can still leave a candidacy for a TTL.
 
+A late copy can also overwrite the key of a newer instance of the same name, if the older one went on over etcd's API. The older one is then `Replaced` already, and does not look again, so the key stays until the copy's lease expires (late-join-1).
+
 **Test.** `TestAJoinThatArrivesLateDoesNotStand`, with and without `Attach` on the next node.
