@@ -28,6 +28,7 @@ Written by `scripts/index-journal.py`.
 | [A Rust instance deleted its own key every 4 s](instance-deleted-its-own-key.md) | A join's write, and `Session::put`, take their keys off the session's list of strays | current |
 | [A Java snapshot's age left out a suspend](java-age-left-out-a-suspend.md) | A snapshot reads the clock that counts a suspend | current |
 | [Java and its Spring starter failed in documented use](java-and-spring-in-plain-use.md) | The starter has a reactive client, and parses more addresses | current |
+| [Java's `join` returned before its key was put](java-joined-before-its-second-put.md) | `join` waits until it is known whose each key is, as in the other three libraries | current |
 | [The Java recipe kept its first certificates, and gave up a late answer (core-62, clients-67, clients-68)](java-recipe-kept-its-certificates.md) | A connection stays open for a second after a timeout, for the late answer | current |
 | [After a full heap, a Java instance stayed unlisted or stale for good](java-stuck-after-a-full-heap.md) | A failed step sets a flag, which takes no memory | current |
 | [A Rust join that landed late stood in its elections](late-join-stood-in-rust.md) | The client watches the candidacies of an unanswered join for two minutes, and deletes any that turns up | current |

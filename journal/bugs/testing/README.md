@@ -23,4 +23,4 @@ Written by `scripts/index-journal.py`.
 | [The simulator demanded an answer to a write that had been refused (seeds-3)](refused-probe.md) | No write was slow. The scenario of gray failures now has queues of the real size, and the same bounds | current |
 | [The simulator held a reprieved lease to the bound for a calm cluster](reprieve-passed-for-slow-nodes.md) | The check ends any reprieve first, and keeps its bound | current |
 | [The test of a storm failed by chance (K44)](storm-test-clock.md) | The workload is the same, and the clock is now the count of the storm's answers | current |
-| [Three scenarios went on before the client had made its next call](tests-that-raced-with-a-client.md) | Each waits for its condition. Random delays before calls find such races far sooner than repeats do | current |
+| [Three scenarios went on before the client had made its next call](tests-that-raced-with-a-client.md) | Two now wait for their conditions, and one had found a bug. Random delays before calls find such races far sooner than repeats do | current |
