@@ -20,7 +20,8 @@
 //! for each 25 ms of the path, within the budget.
 //!
 //! A large fleet keeps a slow node's apply behind whatever that node writes. There a write's credit comes
-//! back once the leader has applied it, since it then stands only in this node's own [`Lag`].
+//! back once the leader has applied it, since it then stands only in this node's own [`Lag`]. Where the
+//! node's own writes make that lag, only holding them back ends it.
 //!
 //! While the node's fast [`readers`] of events are outrun, its rate is its part of the least that
 //! such a reader takes.
@@ -122,6 +123,8 @@ pub struct Lag {
     pub shared: Duration,
     /// How long committed entries wait for this node's apply.
     pub own: Duration,
+    /// Most of their bytes are this node's writes.
+    pub is_self_made: bool,
 }
 
 /// One node's, shared by its shards.
@@ -329,6 +332,7 @@ impl Credit {
         let time = self.grant.lag.shared.max(LEAST_LOAN_TIME);
         (self.grant.fleet_size > PATIENT_FLEET_SIZE
             && self.grant.lag.own > time
+            && !self.grant.lag.is_self_made
             && self.returned_early + oldest.weight <= self.tuning.budget)
             .then(|| oldest.since + time)
     }

@@ -168,6 +168,9 @@ impl Core {
             if batch.origin == self.origin() {
                 self.upstream.pending.saw_committed(batch.seq, self.cx.now);
                 self.monitors.bulk_lane.note_own_commit(batch.seq);
+                if let Content::Payload(payload) = &batch.content {
+                    self.delivery.note_own_batch(payload.len());
+                }
             }
             if let Content::Membership(membership) = &batch.content {
                 self.adopt_logged_members(entry.position.index, membership.clone());

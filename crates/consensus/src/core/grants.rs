@@ -30,6 +30,7 @@ impl Core {
         let lag = leaders_lag.map_or_else(Lag::default, |millis| Lag {
             shared: self.upstream.pending.lag(self.cx.now) + Duration::from_millis(millis.into()),
             own: self.apply_lag(),
+            is_self_made: self.delivery.is_backlog_mostly_own(),
         });
         let voters = self.members.current.voters().count() as u32;
         Grant {

@@ -16,6 +16,8 @@ pub struct Delivery {
     /// The commit index at start. Changes of membership up to it are known only once delivered.
     replay_through: LogIndex,
     unapplied: Window,
+    /// The batches among those entries that this node proposed.
+    own_unapplied: Window,
     /// Where each unapplied group of entries, or snapshot, ends, and when it was delivered.
     delivered_at: VecDeque<(LogIndex, Duration)>,
     next_snapshot_request: Duration,
@@ -31,6 +33,7 @@ impl Delivery {
             needs_ticks: true,
             replay_through,
             unapplied: Window::default(),
+            own_unapplied: Window::default(),
             delivered_at: VecDeque::new(),
             next_snapshot_request: Duration::ZERO,
             snapshot_requests: 0,
@@ -62,6 +65,11 @@ impl Delivery {
         self.delivered = index;
     }
 
+    /// The entry that was last noted holds a batch of this node's.
+    pub fn note_own_batch(&mut self, bytes: usize) {
+        self.own_unapplied.push(self.delivered, bytes);
+    }
+
     /// The entries that have been noted since the last group leave as one.
     pub fn end_group(&mut self, bytes: usize, now: Duration) {
         self.unapplied.push(self.delivered, bytes);
@@ -82,12 +90,17 @@ impl Delivery {
         );
         self.applied = through;
         self.unapplied.release(through);
+        self.own_unapplied.release(through);
         self.delivered_at.retain(|(last, _)| *last > through);
     }
 
     /// How long the oldest entry or snapshot that is not yet applied has waited.
     pub fn lag(&self, now: Duration) -> Duration {
         (self.delivered_at.front()).map_or(Duration::ZERO, |(_, at)| now - *at)
+    }
+
+    pub fn is_backlog_mostly_own(&self) -> bool {
+        2 * self.own_unapplied.bytes() > self.unapplied.bytes()
     }
 
     /// If it is time to ask for a snapshot: how often it has been asked for.

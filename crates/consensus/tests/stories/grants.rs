@@ -130,3 +130,26 @@ fn a_node_tells_its_own_lag_from_the_leaders_and_from_a_wait_for_commits() {
     cluster.run(300 * MS);
     assert!(cluster.core(follower).grant().lag.shared >= before + 290 * MS);
 }
+
+#[test]
+fn a_node_knows_when_its_own_writes_make_most_of_its_lag() {
+    let mut cluster = Cluster::new(3);
+    let leader = cluster.leader().unwrap();
+    let follower = leader % 3 + 1;
+    let is_self_made_after = |cluster: &mut Cluster, writer: u64, bytes: usize| {
+        cluster.propose(writer, &"x".repeat(bytes));
+        cluster.run(100 * MS);
+        cluster.core(follower).grant().lag.is_self_made
+    };
+    cluster.node(follower).apply_stalled = true;
+    assert!(!is_self_made_after(&mut cluster, leader, 4000));
+    assert!(!is_self_made_after(&mut cluster, follower, 3000));
+    assert!(is_self_made_after(&mut cluster, follower, 3000));
+    assert!(!is_self_made_after(&mut cluster, leader, 3000));
+    assert!(is_self_made_after(&mut cluster, follower, 3000));
+
+    cluster.node(follower).apply_stalled = false;
+    cluster.run(100 * MS);
+    cluster.node(follower).apply_stalled = true;
+    assert!(!is_self_made_after(&mut cluster, leader, 100));
+}

@@ -413,7 +413,11 @@ fn slow_voter(own_ms: &[u32], leaders_ms: u32) -> (usize, usize) {
             nodes: demand.unwrap().parts(53),
             rate: Some(94_000_000),
             fleet_size: 470_000,
-            lag: Lag { shared, own },
+            lag: Lag {
+                shared,
+                own,
+                is_self_made: false,
+            },
         });
         while let Some((_, loan)) = out.pop_front_if(|(sent, _)| *sent + own + 10 * MS <= now) {
             credit.repay(loan, now);
@@ -455,7 +459,7 @@ fn a_voter_that_lags_in_a_large_fleets_expiry_takes_all_its_clients_writes() {
 }
 
 /// What a flood gets out in ten seconds, if none of it is applied on its node.
-fn written_unapplied(fleet_size: u64, shared: Duration, own: Duration) -> u64 {
+fn written_unapplied(fleet_size: u64, shared: Duration, own: Duration, is_self_made: bool) -> u64 {
     let start = Instant::now();
     let (mut credit, flooder) = (Credit::new(Tuning::DEFAULT, start), Flow::default());
     let (mut queue, mut loans) = (FairQueue::new(fair_queue::Tuning::DEFAULT), Vec::new());
@@ -465,6 +469,7 @@ fn written_unapplied(fleet_size: u64, shared: Duration, own: Duration) -> u64 {
             lag: Lag {
                 shared: shared.min(waited),
                 own: own.min(waited),
+                is_self_made,
             },
             ..Grant::default()
         });
@@ -484,10 +489,11 @@ fn written_unapplied(fleet_size: u64, shared: Duration, own: Duration) -> u64 {
 #[test]
 fn credit_comes_back_early_only_for_a_nodes_own_lag_in_a_large_fleet_and_within_the_budget() {
     let (none, endless) = (Duration::ZERO, Duration::MAX);
-    assert!((16..=18).contains(&written_unapplied(400_000, none, endless)));
-    assert_eq!(written_unapplied(100_000, none, endless), 2);
-    assert_eq!(written_unapplied(400_000, endless, endless), 2);
-    assert_eq!(written_unapplied(400_000, none, none), 2);
+    assert!((16..=18).contains(&written_unapplied(400_000, none, endless, false)));
+    assert_eq!(written_unapplied(400_000, none, endless, true), 2);
+    assert_eq!(written_unapplied(100_000, none, endless, false), 2);
+    assert_eq!(written_unapplied(400_000, endless, endless, false), 2);
+    assert_eq!(written_unapplied(400_000, none, none, false), 2);
 }
 
 #[test]
@@ -503,6 +509,7 @@ fn each_loan_comes_back_once_however_the_grant_changes_and_in_any_order() {
             lag: Lag {
                 shared: step / 23 % 4 * 70 * MS,
                 own: step / 31 % 5 * 400 * MS,
+                is_self_made: step / 41 % 6 == 0,
             },
             ..Grant::default()
         });
