@@ -56,4 +56,4 @@ After the power cut, the pods were no fewer than before, the probe's last acknow
 | 500 watches with logins, members 20 ms apart | Open in 0.23 s |
 | Puts of 100 KB, members 150 ms apart | 17.6 MB/s, in 4.4 round trips each |
 | 600,000 keys deleted and compacted | Memory falls from 899 to 349 MiB in 25 s |
-| 500 clients that never pause, on a shared core | Failed, and [is mended](bugs/overload/busy-clients-kept-others-out.md) |
+| 500 clients that never pause, on a shared core | Fails: about 100 wait over 15 s. [A fix was taken back](bugs/overload/busy-clients-kept-others-out.md) |

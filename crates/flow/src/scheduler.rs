@@ -143,11 +143,8 @@ impl<C: Clone, D> Scheduler<C, D> {
         let count = 2 * tuning.usual_turns;
         turns.extend(from_fn(|| self.starts.hear(now).map(Turn::Greet)).take(count));
         // Each admission makes the next passes longer, and deliveries fall behind in very long ones.
-        let is_behind = self.deliveries.due().is_some_and(|due| due <= now);
         let count = match last_pass > 2 * tuning.crowded {
-            true if is_behind => 1,
-            // Clients that never pause keep the passes long, however few others are let in.
-            true => 1 + self.starts.take_outstayed(tuning.usual_turns - 1),
+            true => 1,
             false => tuning.usual_turns,
         };
         turns.extend(from_fn(|| self.starts.admit(now).map(Turn::Admit)).take(count));
@@ -228,8 +225,9 @@ mod tests {
         assert!(hold_if_late_by(10_000 * MICROS) > Duration::from_secs(2));
     }
 
-    /// Those admitted by a pass that comes so long after the first three, which are still busy.
-    fn admitted_after(pass: Duration, deliveries: usize) -> usize {
+    /// If late starts earned turns, a shard would admit more the slower it was.
+    #[test]
+    fn a_long_pass_admits_one_even_after_starts_that_were_too_slow() {
         let (start, none) = (Instant::now(), Duration::ZERO);
         let mut scheduler = Scheduler::<(), ()>::new(Tuning::DEFAULT, start);
         for _ in 0..20 {
@@ -237,21 +235,11 @@ mod tests {
             scheduler.starts.join(place, Waiting::New, ());
         }
         scheduler.pass(start, &mut Vec::new());
-        for _ in 0..deliveries {
-            scheduler.deliveries.join((), Wait::Brief, start);
-        }
-        let mut turns = Vec::new();
-        scheduler.tick(start + pass, none, none, none, |()| true);
-        scheduler.pass(start + pass, &mut turns);
-        turns.iter().filter(|it| **it == Turn::Admit(())).count()
-    }
-
-    #[test]
-    fn a_long_pass_admits_one_unless_clients_never_pause_and_deliveries_keep_up() {
-        let longest = Tuning::DEFAULT.longest_start;
-        assert_eq!(admitted_after(longest / 2, 0), 1);
-        assert_eq!(admitted_after(longest, 0), 3);
-        assert_eq!(admitted_after(longest, 2000), 1);
+        let (late, mut turns) = (start + Tuning::DEFAULT.longest_start, Vec::new());
+        scheduler.tick(late, none, none, none, |()| true);
+        scheduler.pass(late, &mut turns);
+        let admitted = turns.iter().filter(|it| **it == Turn::Admit(()));
+        assert_eq!(admitted.count(), 1);
     }
 
     #[test]

@@ -77,8 +77,6 @@ pub struct Starts<T> {
     started: u64,
     /// Slots that were given back since the last tick.
     ended: usize,
-    /// Slots that were taken from clients still busy, and whose turns are owed to those in line.
-    outstayed: usize,
 }
 
 #[derive(Debug)]
@@ -120,7 +118,6 @@ impl<T: Clone> Starts<T> {
             recent: 0.0,
             started: 0,
             ended: 0,
-            outstayed: 0,
         }
     }
 
@@ -245,10 +242,8 @@ impl<T: Clone> Starts<T> {
                 self.lapsed.push(slot.client.clone());
             }
             self.started += u64::from(!goes_on && slot.has_called);
-            self.outstayed += usize::from(!goes_on && slot.has_called && slot.quiet < quiet);
             goes_on
         });
-        self.outstayed = self.outstayed.min(self.waiting());
         let ended = std::mem::take(&mut self.ended) + starting - self.starting.len();
         self.window.tick(now, passed, delays, starting, ended);
         let is_overdue = |place: &mut Place| place.age(now) >= tuning.longest_greeting;
@@ -264,13 +259,6 @@ impl<T: Clone> Starts<T> {
     /// and then pauses would start all at once.
     pub(crate) fn lapsed(&mut self) -> impl Iterator<Item = T> {
         self.lapsed.drain(..)
-    }
-
-    /// Up to `most` turns, one for each client that was still busy after [`Tuning::longest_start`].
-    pub(crate) fn take_outstayed(&mut self, most: usize) -> usize {
-        let taken = self.outstayed.min(most);
-        self.outstayed -= taken;
-        taken
     }
 
     /// The next client that may start, if there is room.

@@ -4,7 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
-| [Clients that never pause kept others out](busy-clients-kept-others-out.md) | All of 500 such clients are served within 15 s on a shared core, where about 100 were not | current |
+| [Clients that never pause keep others out](busy-clients-kept-others-out.md) | Open. On a shared core, about 100 of 500 such clients wait over 15 s. A rule that let them in doubled a starved shard's renewal times, and was taken back | current |
 | [Calls kept gigabytes outside the memory budget](calls-kept-uncounted-memory.md) | A request is charged for its decoded size before it is decoded | current |
 | [A fleet that filled the voters' links lost its sessions](full-link-lost-sessions.md) | The discount for level delay is gone, and lost packets shrink the window | current |
 | [A line of handshakes could take every descriptor](handshake-line-took-every-descriptor.md) | Newcomers that wait for a handshake give way while fewer than 2% of the connections are free | current |
