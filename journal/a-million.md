@@ -53,7 +53,7 @@ The shared jobs' closure has 9%, and no other function has 4%.
 
 | Change | By itself |
 |---|---|
-| [A slow voter's credit](a-slow-voters-writes.md) | It is for 400,000. The player's front ends do not use it |
+| [A slow voter's credit](a-slow-voters-writes.md) | It is for 400,000. The player's front ends get no credit early, and their windows hold fewer writes than a shard's old limit |
 | A leaf's entries say where each key forks from the last, so an insertion reads one record and not five. A leaf that splits keeps its room, unless its keys come in order | Too little to tell from noise, so it is only [a patch](patches/leaf-forks.patch) |
 
 The leaves, side by side on four cores each and then with the cores swapped. The benchmark ran at 400,000 on one thread, and ended with the same hash.

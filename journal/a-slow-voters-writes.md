@@ -25,6 +25,7 @@ A shard may also have 1,024 writes out for each 100,000 leases, up to 5,120. Rep
 | Bound | Why |
 |---|---|
 | Only beside more than 100,000 leases | A smaller fleet makes no node lag. There a lag means a flood, perhaps the node's own |
+| Only while at most half of the bytes that wait for its apply are its own | Otherwise [a flood takes the node out of service](bugs/overload/a-flood-on-early-credit.md) |
 | After 100 ms at the soonest | A flood adds at most ten windows a second to a node that lags |
 | At most 16 MiB for a node | Memory. It is 4 s of those puts |
 
@@ -50,6 +51,8 @@ With the leader 0.1 s behind or less, early credit alone leaves none.
 | With it | 40,000 | 1.7; 3.8 s | 2 MiB |
 
 At 0.7 s of lag, 12,319 were acknowledged without early credit and all with it.
+
+Those runs came before the bound on a node's own part of its backlog, and a sole writer now gets no credit early. With that bound, and as many puts through each of the other voters, the follower 1.5 s behind acknowledged all of 39,979.
 
 A flood went through the same follower while the leader was killed, while the other two voters were paused for 4 s, and under a leader of 0.5.0. No credit was in use afterwards, and no session was lost.
 
