@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [A flood on early credit took a slow follower out of service](a-flood-on-early-credit.md) | A node whose own writes are most of its backlog gets no credit early. The flooded follower lags by 0.8 s at most, where it reached 3.7 s and refused renewals | current |
 | [Clients that never pause keep others out](busy-clients-kept-others-out.md) | Open. On a shared core, about 100 of 500 such clients wait over 15 s. A rule that let them in doubled a starved shard's renewal times, and was taken back | current |
 | [Calls kept gigabytes outside the memory budget](calls-kept-uncounted-memory.md) | A request is charged for its decoded size before it is decoded | current |
 | [A fleet that filled the voters' links lost its sessions](full-link-lost-sessions.md) | The discount for level delay is gone, and lost packets shrink the window | current |

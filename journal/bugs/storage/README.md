@@ -4,6 +4,7 @@ Written by `scripts/index-journal.py`.
 
 | Entry | Result | Status |
 |---|---|---|
+| [A snapshot replaced the last copy of a revision's history (seeds-4)](a-snapshot-replaced-the-last-copy.md) | Open. With one disk lost and both other voters behind, the store was compacted past one revision. No key was lost, and no watch had a gap | current |
 | [Under `ulimit -v` a node aborted at a third of its quota](arenas-filled-address-space.md) | Under such a limit, the process keeps glibc to one arena | current |
 | [A small node with many cores aborted within its quota](arenas-outgrew-a-small-node.md) | A node with under 4 GiB has one arena for each 256 MiB. The number is fixed before `main`, so `serve` first runs itself again with that option in its environment | current |
 | [A slow backup could run a full node out of memory](backup-kept-replaced-values.md) | While a backup runs, the node reads its resident memory ten times a second | current |
