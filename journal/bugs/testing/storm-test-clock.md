@@ -60,3 +60,5 @@ The node is now crowded on the core to which it is confined. The workload and th
 | Is crowded | 1 to 4%, and at most 2.2 s of its deadline of 5 s | 21 |
 
 storm-1 stays open, since its script also starves the test itself. The nodes of `TestMassExpiryOnCrowdedCoresCostsNoSession` are not confined, so their shards can leave in the same way.
+
+With the later change to admission for clients that never pause, 19 more runs passed. The running client waited for at most 4% of the answers, and 1.8 s. A debug build patched to let all in together fails by the deadline of 5 s; no unpatched debug build was run beside it.
