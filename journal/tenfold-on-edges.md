@@ -110,3 +110,8 @@ About half of an edge's busy time is the network's tunnel.
 - That the lag came from grace for killed edges, or from lengthened leases. The dead fleet's leases had ended by 9 s in both runs on C, and nine tenths of the services had leaders a second later. The rest probably waited for winners on slow edges.
 - That fewer, larger edges would do better, since each costs its source a feed. The test network's limit is for each machine.
 - The first samples read `/metrics` on the client port, where they waited in line with the fleet. Some of B's rows repeat old values.
+
+## After the last changes
+
+**The question, written before the machines were borrowed.** A lagging follower's credit now comes back once the leader has applied its writes, and an edge keeps its clients while it changes source.
+Do the background puts now pass with both starts? One machine cannot hold the fleet whose expiry makes a follower lag. It takes the same machines as above.
