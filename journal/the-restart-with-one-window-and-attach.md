@@ -1,6 +1,8 @@
 # The restart on separate machines, with one window and Attach
 
-> Area: performance. Status: current. Result: Bursts take a half to a quarter of the time on sound machines, and no fault cost a session. A starved voter now sets the tail.
+> Area: performance. Status: superseded. Result: Bursts take a half to a quarter of the time on sound machines, and no fault cost a session. A starved voter now sets the tail.
+
+[Later runs](the-restart-at-0.6.0.md) replace these figures, except those with a starved voter.
 
 **The question, written before the machines were borrowed.** Admission, placement, paced rounds, longer leases and `Attach` each pass on one machine.
 Do 40,000 real clients of both kinds now get through a blip, a burst, a power cut with a dark machine and two silent voters, and where does the time go then?

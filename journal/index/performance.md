@@ -28,6 +28,7 @@ Written by `scripts/index-journal.py`.
 | [400,000 instances on edges](../tenfold-on-edges.md) | 400,000 have got through a failover on 60 edges of 4 cores, with the p99 missed. They lose some sessions, or do not finish starting, where the hosts withhold a quarter of the CPU or more | current |
 | [400,000 instances, through a failover](../tenfold.md) | 0.4.0 lost sessions at 400,000 behind tiers of replicas. Edges have since carried them | superseded |
 | [The restart on separate machines, after riding events and the clients' budget](../the-restart-after-riding-and-the-budget.md) | The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time | superseded |
-| [The restart on separate machines, with one window and Attach](../the-restart-with-one-window-and-attach.md) | Bursts take a half to a quarter of the time on sound machines, and no fault cost a session. A starved voter now sets the tail | current |
+| [The restart on separate machines, at 0.6.0](../the-restart-at-0.6.0.md) | The Go module's blip takes 0.09 s at p99, a fifth of 0.5.0's time. etcd's client gains little, and no case loses a session | current |
+| [The restart on separate machines, with one window and Attach](../the-restart-with-one-window-and-attach.md) | Bursts take a half to a quarter of the time on sound machines, and no fault cost a session. A starved voter now sets the tail | superseded |
 | [A blip with two voters cut off](../two-cut-off.md) | Traces a blip of 40,000 on the three voters that are left | current |
 | [Where a restart's time goes](../where-the-time-goes.md) | On one machine, the blip ends when its last instance arrives | current |
