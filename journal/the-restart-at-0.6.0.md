@@ -59,5 +59,5 @@ The second set, and the run with the median usual p99. The report gives the 99th
 1. **etcd's unchanged client gains little in a blip:** 1.1 to 1.4 s against 1.25 to 2.0. Its start is about 40 trips in a row, and its [packets](packets-of-a-stock-blip.md) are twice what this network carries without a queue. A voter sends as many as under 0.5.0. The module's are a third.
 2. **A power cut's time is the nodes' start.** They served after 1.2 to 1.7 s, which is the target itself. In one log: 0.3 to 0.7 s to read the folder, 0.3 to 0.4 s until the node took part, and 0.3 s for the election and the catch-up.
    The module's p99 was under 0.8 s from the third second on with a dark machine. etcd's clients never worked off the backlog, since the links are full at the ramp's own pace.
-3. **With two voters silent, three carry the fleet.** The p99 was 1.3 to 1.6 s in the 4 s after the fault, and again over 1.4 s in the last 6 s of the ramp, when the two followers had 2.9 of 4 cores busy.
+3. **With two voters silent, three carry the fleet.** The p99 was 1.3 to 1.6 s in the 4 s after the fault, and again over 1.4 s in the last 6 s of the ramp. Over the ramp the two followers had 2.9 of 4 cores busy.
 4. **JSON-like records halve the bytes and gain nothing,** so bytes do not set the module's burst. What does was not traced.
