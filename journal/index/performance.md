@@ -13,6 +13,7 @@ Written by `scripts/index-journal.py`.
 | [Figures of earlier builds](../figures-of-earlier-builds.md) | The published figures before 0.4.0 | superseded |
 | [Figures of 0.4.0](../figures-of-format-4.md) | Every run of 0.4.0 beside 0.3.0 | superseded |
 | [The figures that were published with 0.5.0](../figures-published-with-0.5.0.md) | Every figure of that manual, with its build and method; most are from earlier builds | current |
+| [The figures that were published with 0.6.0](../figures-published-with-0.6.0.md) | Beside 0.5.0, leaderships pass on four to seventeen times sooner after a fault, and `Attach` makes a blip five times as quick. The start through etcd's API costs what it did, and most targets for CPU are missed | current |
 | [Full-size runs of format 4](../full-size-runs-of-format-4.md) | Full-size runs of the changes between 0.3.0 and 0.4.0 | superseded |
 | [A blip with real Go clients](../go-fleet.md) | Plays the blip with etcd's real Go client, which dials every endpoint | current |
 | [Kubernetes' loads beside etcd](../kubernetes-at-full-size.md) | It holds 98,000 node leases a second for 4 s, ten times etcd, and real API servers at 5,000 nodes lose no acknowledged write. Watch lag, disk writes and renewals miss their targets | current |
