@@ -26,7 +26,7 @@ Written by `scripts/index-journal.py`.
 | [Separate machines, and how far from ten times the fleet](../separate-machines.md) | The targets for 40,000 and for 400,000 instances were both missed. The restart with one window and edges have later runs | superseded |
 | [Why the last starts of 400,000 are last](../slowest-edges.md) | The slowest edges lose a core or more to their hosts, and answer two to three times as late. As many of the clients' machines are as starved, and the runs cannot tell the two apart. Nothing was changed | current |
 | [The finds about memory, at ten times their load](../ten-times-the-finds.md) | Runs each memory bug's script with ten times its clients or keys | current |
-| [400,000 instances on edges](../tenfold-on-edges.md) | 400,000 have got through a failover on 60 edges of 4 cores, with the p99 missed. They lose some sessions, or do not finish starting, where the hosts withhold a quarter of the CPU or more | current |
+| [400,000 instances on edges](../tenfold-on-edges.md) | 400,000 have got through a failover on 60 edges of 4 cores, with either start and every check passing, but with the p99 missed. Some runs on starved machines lost sessions | current |
 | [400,000 instances, through a failover](../tenfold.md) | 0.4.0 lost sessions at 400,000 behind tiers of replicas. Edges have since carried them | superseded |
 | [The restart on separate machines, after riding events and the clients' budget](../the-restart-after-riding-and-the-budget.md) | The module's burst takes a third less time. A stock blip still sends as many packets, and those set its time | superseded |
 | [The restart on separate machines, at 0.6.0](../the-restart-at-0.6.0.md) | The Go module's blip takes 0.09 s at p99, a fifth of 0.5.0's time. etcd's client gains little, and no case loses a session | current |
