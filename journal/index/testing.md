@@ -19,6 +19,7 @@ Written by `scripts/index-journal.py`.
 | [100,000 fresh seeds for 0.5.0, and the finds again](../fresh-seeds-format-6.md) | 99,999 seeds passed and one failed, in 783 simulated hours | current |
 | [Three new checks, run on 0.4.0](../new-checks-on-0.4.0.md) | Runs new checks on the code from before their fixes | current |
 | [A cheap test of scale](../player.md) | Plays a fleet's writes against real voters, with no client connections | current |
+| [The promises, checked on the code of 0.6.0](../promises-checked-at-0.6.0.md) | No lost write, wrong answer or early expiry in 2.6 million records under 332 rounds of faults. An edge learns of no new voters | current |
 | [An old site that lives in the simulator](../simulated-old-site.md) | The takeover scenario keeps the old majority and its clients alive | current |
 | [Simulating the rules of identity](../simulating-identity.md) | Reckless seeds lose data on any number of nodes, and check safety alone | current |
 | [Two of the simulator's checks were wrong](../simulator-checks.md) | Two failures in 4,000 fresh seeds were faults of the checks | current |
