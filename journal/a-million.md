@@ -4,6 +4,8 @@
 
 The target is that `player --instances 1000000 --voters 3 --cores-per-voter 8` is ready in 1 s at p99, and ends the last dead lease at most 1 s late. No run on separate machines was made, since the player does not pass.
 
+[On a quiet machine](figures-published-with-0.6.0.md#the-player) it is ready in 1.1 s and 6.6 s late. There a larger share for expiry did help, unlike below.
+
 ## The limit
 
 The dead fleet's leases come due over 2.67 s: 375,000 leases and 1,500,000 keys a second. To be 1 s late, they must end within 3.67 s. Meanwhile 33,000 instances start and 75,000 puts arrive each second.

@@ -12,9 +12,35 @@ tidewater drill blip burst steady --server "OTHER serve" --instances 40000 --dat
 tidewater drill raw --server "OTHER serve" --instances 100 --data-keys 1000 --duration 1.5 --clients 20 --seed 7
 ```
 
+### The last code beside 0.5.0
+
+Quick builds, in the order run. `089a1728` has the release's code. A fat build takes nine minutes, which the sitting did not have. Steal is in brackets, in percent. It differed too much between runs for the times to show a change.
+
+| | 0.5.0 | `089a1728` | With `--start attach --patient` |
+|---|---|---|---|
+| `blip`: ready p99, ms | 504 [29]; 47.6 [3.7]; 41.2 [1.4] | 100 [17]; 38.7 [1.4]; 60.7 [5.6] | 7.5 [0.1]; 8.7 [0.8] |
+| Cores | 11.0; 10.2; 10.2 | 11.2; 10.1; 10.5 | 5.24; 5.49 |
+| Leadership lag, s | 0.29; 0.20; 0.23 | 0.24; 0.20; 0.21 | 0.20; 0.20 |
+| Put p99, ms | 50; 8.6; 8.0 | 17; 7.5; 10 | 5.1; 6.3 |
+| Event delivery p99, ms | 606; 244; 187 | 223; 190; 197 | 2,654, as asked for |
+| Writes to an instance | 81; 102; 103 | 101; 103; 102 | 14.2; 14.3 |
+| `burst`: all ready, s | 15.3 [16]; 9.5 [3.2]; 10.1 [0.3] | 12.1 [11]; 11.4 [11]; 9.3 [0.2] | 4.9 [0.2]; 5.8 [7.3] |
+| The busiest generator, % | 89; 89; 84 | 92; 92; 90 | 75; 73 |
+| `steady`: cores | 5.99 [10]; 4.84 [0.1]; 5.00 [1.2] | 4.86 [0.1]; 5.15 [0.1]; 5.15 [0.1] | |
+| Event delivery p99, ms | 112; 56; 84 | 55; 56; 168 | |
+| `raw`: hand-overs among 20 clients | 353; 392; 365 | 703; 687; 627 | |
+| One client: puts | 843; 943; 809 | 958; 935; 890 | |
+| Gets | 2,453; 2,849; 2,490 | 2,803; 2,930; 2,363 | |
+| Locks | 427; 429; 433 | 469; 450; 423 | |
+| `failover`: ready p99; lag | | 116 ms; 0.25 s [0.5] | |
+| `blip` of 4,000: ready p99; cores | | 19 ms; 2.66 [0] | |
+
+The medians of `blip`'s p99, `burst` and `steady` are worse than 0.5.0's, by 27, 13 and 3%, and the ranges overlap. At equal steal the blips took 38.7 against 41.2 ms, and the bursts 9.3 against 10.1 s.
+In a burst through etcd's API the generator is nearly full too. `failover`'s p99 was 87 ms in 0.5.0's manual, on another machine, so it may be worse. Time ran out before a third run with `Attach`.
+
 ### Beside the baseline
 
-Quick builds, with under 1% of steal. The baseline ran three times, and `57c55dec` once among them, with `--duration 1.5`.
+Quick builds, with under 1% of steal. The baseline ran three times, and `57c55dec` once among them, with `--duration 1.5` and `raw` in the same command.
 
 | | Baseline | `57c55dec` | With `--start attach --patient` |
 |---|---|---|---|
@@ -84,7 +110,7 @@ The last run failed: 746 instances gave their session up, and 35 led after anoth
 | With `--auth --limits` | 1.22; 2.47 | 14.7; 21.8 |
 | With [switches](patches/expiry-pace-switches.patch): `FULL_USE=1.1 SHARE=0.5` | 1.05 | 3.8 |
 
-An earlier sitting had `f3eee039` with that patch and 1 to 2% of steal, straight after a load of 24 GB. With no switch set it took 2.5 s and was 17.9 s late. With those two it took 0.66 and 4.3, and with `GAP_TIMES=2` 1.4 and 8.3.
+An earlier sitting had `f3eee039` with that patch and about 1% of steal, straight after a load of 24 GB. With no switch set it took 2.5 s and was 17.9 s late. With those two it took 0.66 and 4.3, and with `GAP_TIMES=2` 1.4 and 8.3.
 So on a quiet machine a larger share for expiry nearly halves the delay at no visible cost, unlike [on a busy one](a-million.md#what-failed-and-wrong-guesses). It was not adopted: it still misses 1 s, and was not tried with a slow follower.
 
 ## Past saturation
@@ -116,6 +142,7 @@ So on a quiet machine a larger share for expiry nearly halves the delay at no vi
 | `blip` and `burst` through etcd's API | The nodes are full in a burst: 14.4 of 15 cores. A start costs 2.4 ms, two thirds of it on client threads, and sending alone takes more than the whole limit. That profile is of 0.5.0, whose costs are unchanged | [Where the time goes](where-the-time-goes.md#what-stands-in-the-way) |
 | Cores with `Attach`, in `steady` and in a small blip | Consensus takes about 2.4 cores at any load. Rounds further apart would save that, but slowed 20 waiting clients by 27% | [Rounds](rounds-by-the-trip.md#not-built), [`Attach`](attach.md#measured) |
 | `burst` with `Attach` | Not isolated. The nodes used 10.3 of 15 cores, which is 1.3 ms an instance against 0.86 for the target on all 15. The busiest generator was at 76% | This page |
+| 750 hand-overs by the Lock call, in `raw` | Not traced. `gauge` had 832 with a release build, so the quick build may be the difference | This page |
 | 200 clients, and hand-overs | Half of the CPU is the kernel's. A hand-over by `Mutex` or the module waits for reads that a majority must confirm | [Their limits](what-limits-hand-overs-and-crowds.md#what-stands-in-the-way) |
 | A million | The one thread that decides commands peaks at 0.98 to 1.00 cores | [A million](a-million.md#what-stands-in-the-way) |
 | Ten times capacity, weak links and the drill's recovery | A link is overfull before a node can refuse anything | [Past saturation](past-saturation-at-0.6.0.md#what-stands-in-the-way) |

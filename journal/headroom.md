@@ -1,6 +1,6 @@
 # Headroom: how many times its fleet a cluster holds
 
-> Area: operations. Status: current. Result: `profile` and `drill --find-limit` came within 14% of etcd's real Go clients in four cases on small clusters, and 30% over the Go module's in one, which misses the aim of a quarter.
+> Area: operations. Status: current. Result: `profile` and `drill --find-limit` came within 14% of etcd's real Go clients in seven runs on small clusters, and up to 48% over the Go module's, which misses the aim of a quarter.
 
 **Problem.** Whoever approves a move asks whether the cluster will survive *their* blip. The drill played only its own fleet, at one size, and said nothing of a given cluster's resources.
 
@@ -35,6 +35,22 @@ The three equal errors are the search's step, not a law: real clients failed at 
 The Go module's run came later, at a load average of 350 to 500, and is the only one that misses a quarter. The two searches' steps leave the true error between +14% and +42%. One cause may be that its profile was of 12 services, where eight draws give five distinct views, while a larger real fleet has more. That is not checked.
 
 The command first counted 0.85 of the drill's Go clients, and then 0.9. Both factors were fitted to the first four runs and judged on them. With 0.9 the errors were +3%, +3%, +3% and −21%, so the worst was larger than with none. The command now reports what it played, and the manual gives the range.
+
+### On a quiet machine
+
+`f3eee039` without link-time optimization, on three cores for each case. A load ran on other cores, and the host withheld about 1%.
+
+| Fleet, limit | The drill held | Real clients held; did not | Error |
+|---|---|---|---|
+| Usual, CPU | 1,600 | 1,403; 1,600 | +14% |
+| Heavy, link | 400 | 456; 520 | −12% |
+| Usual, link, two down | 336 | 294; 336 | +14% |
+| Go module, link, two down | 714 | 549; 626 | **+30%** |
+| Go module, link | 1,200 | 810 and 1,052; 923, 1,200 and 1,368 | +14 to **+48%** |
+
+So the busy machine was not the cause of the miss. The last row's search ran out of time after 1,200, and its other sizes were played on `57c55dec`. A second such search printed nothing in ten minutes, for an unknown reason.
+Near the limit, single trials disagree: the module's p99 was 0.4 s at 810, 5.5 s at 923 and 4.1 s at 1,052. With two down, 626 missed the bound by only 0.25 s. Each size would have to be tried several times to tell a bias from that spread.
+Past the limit, load caused an election in the drill's trials of 1,309 and 1,697, and with 1,368 real clients.
 
 ## What failed
 

@@ -12,6 +12,7 @@
 |---|---|---|---|---|
 | Watch lag, p99, for 15 s at twice the rate held, with the members on two cores. Quiet | 1 s | 1.25 s and 2 errors, at 22,300 writes a second with a p99 of 3.4 s | 0.82 s, at 5,400 with 1.3 s | No |
 | Ten API servers fill their caches at 100 MB/s each, during 1,000 pod writes a second. Busy | 10 GB | 3 GB: all in 31 s, with a write p99 of 0.18 s | All in 36 s; 9.4 s, and 1,726 writes timed out | At 3 GB |
+| The same with 10 GB, on 8 cores of a machine with other loads | 10 GB | All in 101 s, with a write p99 of 20 ms, in 12 GB of memory | Not run | Yes |
 | Disk writes for each byte of pods | 2.5 | 4.6 | 2.6 | No |
 | Node leases a second, held for 4 s, with three members on 24 cores. Quiet | 100,000 | 98,388 of 100,000 offered, with a write p99 of 73 ms | 9,804 of 10,000; 215 ms | Only by the 97% rule; 101,614 at most |
 | Ready after a power cut, one member; all listed. Busy | 32 GB in 3 s | 3 GB: 1.1 s; 16 s | 12.7 s; 34 s | At 3 GB |
@@ -41,7 +42,7 @@ After the power cut, the pods were no fewer than before, the probe's last acknow
 
 **Node leases.** The driver is the limit. At 120,000 offered it used 7.7 of its 8 cores, and the three members 7.4 of their 24.
 
-**Size.** Loading 3 GB took 9.3 GB of disk and 3.6 GB of memory, so the busy machine had no room for 10 or 32 GB. A start reads only the keys: 2 GB was ready in 0.96 s, and 3 GB in 1.08 s.
+**Size.** Loading 3 GB took 9.3 GB of disk and 3.6 GB of memory, so the busy machine had no room for 10 or 32 GB. A start reads only the keys: 2 GB was ready in 0.96 s, and 3 GB in 1.08 s. On a larger machine there is still no figure for 32 GB. A run with 24 GB was stopped after 330 s. One with 20 GB loaded in 178 s, in 23 GB of memory and 29 GB of disk, and its power cut then ended with `required revision has been compacted`. Probably the check's list outlasted the scenario's compaction every 10 s, but that was not confirmed.
 
 **Disk writes.** One member had a file system of its own on a loop device, and 30,000 pods were overwritten at 10 MB/s for 60 s. The device took 46 MB/s, and 26 under etcd. Of that, 11.9 were passed to `write` for the log and 30.0 for history and checkpoints. The other 4 are the file system's, and partial blocks. So four copies remain, and no merge: the log's, a run's, and the value and the previous value in history. Tuning can remove none. A value would skip its run only if checkpoints were further apart than its overwrites, which here is 300 MB of replay. The rest takes [two changes of format](fewer-merges.md#what-stands-in-the-way). Under the real control plane, whose writes are small, the stores were nearly level: 574 and 525 MiB a member.
 

@@ -10,7 +10,7 @@ Written by `scripts/index-journal.py`.
 | [Format 5](../format-5.md) | Claims and private leases get a format of their own | current |
 | [Format 6](../format-6.md) | The fixes after 0.4.0 that change the log, the membership or a peer message | current |
 | [Format 7, and one former release as a peer](../format-7.md) | Only 0.5.0 shares a cluster with this build, but what is logged or stored still goes by the cluster's format | current |
-| [Headroom: how many times its fleet a cluster holds](../headroom.md) | `profile` and `drill --find-limit` came within 14% of etcd's real Go clients in four cases on small clusters, and 30% over the Go module's in one, which misses the aim of a quarter | current |
+| [Headroom: how many times its fleet a cluster holds](../headroom.md) | `profile` and `drill --find-limit` came within 14% of etcd's real Go clients in seven runs on small clusters, and up to 48% over the Go module's, which misses the aim of a quarter | current |
 | [Import cycles](../import-cycles.md) | Moving shared items below their users left 6 of 22 cycles between source files | current |
 | [The time to install](../install-time.md) | `--profile quick` installs in 41% of the time, and misses the aim of a third. Every quicker build is a slower store, so `release` stays | current |
 | [Starting from kubeadm's manifest](../kubeadm.md) | An image and one variable that lapses start a control plane's store | current |
