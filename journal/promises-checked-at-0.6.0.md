@@ -141,4 +141,8 @@ All 196 cases were started on `feb28ea9`. They were not repeated on `3c35c2b6`.
 - Java and Python under these faults, 0.5.0's Go module across the upgrade, and semaphores and partitions.
 - Cuts between a client and its node, other than by pausing or killing the node.
 - Restores and takeovers under a recorded load, real disks, and separate machines.
-- The simulator's fresh seeds.
+
+## Fresh seeds
+
+The simulator ran 100,000 seeds from 1010210000 on `9c2a80dd`, for 800 simulated hours. **One failed:** seed 1010252913 [lost a revision's history](bugs/storage/a-snapshot-replaced-the-last-copy.md), but no key. It is not fixed, and is listed as seeds-4.
+Write credit and admission changed after that commit. 15,000 more, from 1010400000, passed on the code of `3c35c2b6`.

@@ -37,6 +37,9 @@ and the leader and a fifth of the edges were killed 6 s into the blip. `Attach` 
 | G | `7a3c1338` again | | Stock | | | | 197 | It never reached its blip |
 | H | `7992c27d` | 60; 4 | Stock | 31; 16% | 0.50; 4.3 s | 18.8 s | 0 | 1.2% of the background puts failed |
 | H | | | `Attach` | 23; 18% | 0.08; 2.6 s | 5.4 s | 0 | **Passed** |
+| I | `3c35c2b6` | 60; 4 | Stock | 36; 9% | 2.6; 11.5 s | 33 s | 0 | 18% of the background puts failed, and the first fleet's start caused an election |
+| I | | | `Attach` | 39; 10% | 5.8; 23 s | 31 s | 0 | 0.3% of the background puts failed |
+| I | `7992c27d` again | | `Attach` | 41; 9% | 7.1; 27 s | 40 s | 0 | 13% of the background puts failed |
 
 In both runs on D, one generators' machine lost over half of its CPU and repeated 30 times as many packets as any other. The three lost sessions that each report names were on it.
 On F the build that had passed on C did no better than the later one, so the hosts made the difference.
@@ -138,4 +141,8 @@ On H, both fleets started whole and lost no session, although the hosts withheld
 - **The stock start's failed puts were the new leader's.** It held 7,000 to 9,000 calls for 7 s with no lag in its apply, for exactly as long as history's sealing limited its rate. [A larger share by demand](a-slow-voters-writes.md) hurt quiet clients, and was taken out.
 - **The lag of 18.8 s** fits a dead holder whose lease a starved edge had lengthened to 24 s, since the lease clock was under 3.7 s late. I did not trace it.
 
-**The last build has not run at this size.** After H, credit stopped coming back early to a node whose own writes make its lag. The pool had no machines for two requests after that.
+After H, credit stopped coming back early to a node whose own writes make its lag. **That last build ran only on I, where it lost no session but did not pass every check.** I had 66 generators' machines.
+Three of the four voters that survived there each lost 2 to 3 of their 8 cores, so every majority had two of them. The build that had passed on H did no better there, so the machines made the difference.
+
+- With `Attach`, the median voter's busiest thread ran for 0.6 to 0.7 of each second and waited for a core for another 0.1 to 0.2, from the expiry until the ramp's end. Apply stayed 0.2 to 1.2 s behind, and 1,200 to 2,300 clients waited for admission at the median edge. So such voters only just carry the ramp, and do not work off the expiry's backlog.
+- With the stock start, the new leader and one follower were 1 to 2.9 s behind. Their write windows fell from 0.8 MB to 20 KB or less, and each held 10,000 calls. Early credit does not help a leader, whose own apply is the lag.
